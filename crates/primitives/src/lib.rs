@@ -1,0 +1,17 @@
+//! The vocabulary that every other crate shares: who is who, hashes, signatures and the one encoding.
+//!
+//! Nothing here does I/O, and nothing here knows what a bid is.
+
+pub mod codec;
+mod digest;
+mod keys;
+pub mod merkle;
+mod names;
+mod outcome;
+mod signed;
+
+pub use digest::Digest;
+pub use keys::{BadKey, PublicKey, SecretKey, Signature, verify_together};
+pub use names::{AuctionId, Committee, DeploymentId, Epoch, OperatorId, Party, Shard, Time, Window};
+pub use outcome::Outcome;
+pub use signed::{Certificate, Roster, Signed, Statement};

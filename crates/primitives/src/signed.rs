@@ -1,0 +1,152 @@
+//! Statements that operators sign, alone and as a quorum.
+
+use crate::{Committee, Digest, OperatorId, PublicKey, SecretKey, Signature};
+use serde::{Deserialize, Serialize};
+
+/// Something that can be signed. Its domain keeps it from being taken for any other kind of statement.
+pub trait Statement: Serialize {
+    const DOMAIN: &'static str;
+
+    /// What is signed: the statement, its kind, and the cluster in which it was made.
+    fn digest(&self, genesis: &Digest) -> Digest {
+        Digest::of(Self::DOMAIN, &(genesis, self))
+    }
+}
+
+/// One cluster's operators: all that it takes to check what they sign.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Roster {
+    genesis: Digest,
+    committee: Committee,
+    keys: Vec<PublicKey>,
+}
+
+impl Roster {
+    /// `None` unless there are 4 or 7 keys, all different.
+    pub fn new(genesis: Digest, keys: Vec<PublicKey>) -> Option<Self> {
+        let committee = Committee::of_size(keys.len())?;
+        let distinct = keys.iter().enumerate().all(|(index, key)| !keys[..index].contains(key));
+        distinct.then_some(Self { genesis, committee, keys })
+    }
+
+    pub fn genesis(&self) -> &Digest {
+        &self.genesis
+    }
+
+    pub fn committee(&self) -> Committee {
+        self.committee
+    }
+
+    pub fn keys(&self) -> &[PublicKey] {
+        &self.keys
+    }
+
+    pub fn key(&self, operator: OperatorId) -> Option<&PublicKey> {
+        self.keys.get(operator.index())
+    }
+
+    pub fn operator(&self, key: &PublicKey) -> Option<OperatorId> {
+        self.committee.operators().find(|&operator| self.key(operator) == Some(key))
+    }
+
+    #[must_use]
+    pub fn verify(&self, signer: OperatorId, digest: &Digest, signature: &Signature) -> bool {
+        self.key(signer).is_some_and(|key| key.verify(digest, signature))
+    }
+}
+
+/// A statement under one operator's signature. Receiving one proves nothing until it is verified.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Signed<T> {
+    pub statement: T,
+    pub signer: OperatorId,
+    pub signature: Signature,
+}
+
+impl<T: Statement> Signed<T> {
+    pub fn new(statement: T, roster: &Roster, signer: OperatorId, key: &SecretKey) -> Self {
+        let signature = key.sign(&statement.digest(roster.genesis()));
+        Self { statement, signer, signature }
+    }
+
+    #[must_use]
+    pub fn verify(&self, roster: &Roster) -> bool {
+        roster.verify(self.signer, &self.statement.digest(roster.genesis()), &self.signature)
+    }
+}
+
+/// A statement under the signatures of a quorum.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Certificate<T> {
+    pub statement: T,
+    /// Exactly a quorum, in rising order of operator.
+    pub signatures: Vec<(OperatorId, Signature)>,
+}
+
+impl<T: Statement> Certificate<T> {
+    /// Certifies `statement` if a quorum of these votes, which the caller has verified, are for it.
+    pub fn gather<'a>(
+        statement: &T,
+        votes: impl IntoIterator<Item = &'a Signed<T>>,
+        committee: Committee,
+    ) -> Option<Self>
+    where
+        T: Clone + PartialEq + 'a,
+    {
+        let in_favour = votes.into_iter().filter(|vote| vote.statement == *statement);
+        let mut signatures: Vec<_> = in_favour.map(|vote| (vote.signer, vote.signature)).collect();
+        signatures.sort_unstable();
+        signatures.dedup_by_key(|(signer, _)| *signer);
+        signatures.truncate(committee.quorum());
+        (signatures.len() == committee.quorum()).then(|| Self { statement: statement.clone(), signatures })
+    }
+
+    #[must_use]
+    pub fn verify(&self, roster: &Roster) -> bool {
+        let digest = self.statement.digest(roster.genesis());
+        self.signatures.len() == roster.committee().quorum()
+            && self.signatures.is_sorted_by(|(earlier, _), (later, _)| earlier < later)
+            && self.signatures.iter().all(|(signer, signature)| roster.verify(*signer, &digest, signature))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[derive(Debug, Clone, PartialEq, Serialize)]
+    struct Claim(u8);
+
+    impl Statement for Claim {
+        const DOMAIN: &'static str = "claim";
+    }
+
+    fn cluster(genesis: Digest) -> (Roster, Vec<Signed<Claim>>) {
+        let keys: Vec<_> = (0..7).map(|seed| SecretKey::from_seed(&[seed; 32])).collect();
+        let roster = Roster::new(genesis, keys.iter().map(|key| key.public().clone()).collect()).unwrap();
+        let vote = |signer: OperatorId| Signed::new(Claim(1), &roster, signer, &keys[signer.index()]);
+        let votes = roster.committee().operators().map(vote).collect();
+        (roster, votes)
+    }
+
+    #[test]
+    fn a_certificate_takes_five_different_operators() {
+        let (roster, votes) = cluster(Digest::ZERO);
+        let repeated = votes[..4].iter().chain(&votes[..1]);
+        assert_eq!(Certificate::gather(&Claim(1), repeated, Committee::Seven), None);
+
+        let mut certificate = Certificate::gather(&Claim(1), &votes, Committee::Seven).unwrap();
+        assert!(certificate.verify(&roster));
+        certificate.signatures[4] = certificate.signatures[3];
+        assert!(!certificate.verify(&roster));
+        certificate.signatures.pop();
+        assert!(!certificate.verify(&roster));
+    }
+
+    #[test]
+    fn a_signature_does_not_carry_over_to_another_cluster() {
+        let (roster, votes) = cluster(Digest::ZERO);
+        assert!(votes[0].verify(&roster));
+        assert!(!votes[0].verify(&cluster(Digest([1; 32])).0));
+    }
+}
