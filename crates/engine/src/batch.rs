@@ -1,0 +1,61 @@
+//! What goes into a program and what comes out of it.
+
+use bulkhead_primitives::{AuctionId, Outcome, Party, Window};
+
+/// Auctions of one window that are cleared together. Every operator must form the same batch.
+#[derive(Clone)]
+pub struct Batch {
+    pub window: Window,
+    pub auctions: Vec<Auction>,
+    /// One table for each input of the program, in its order. Those of other stages are ignored.
+    pub inputs: Vec<Bids>,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Auction {
+    pub number: AuctionId,
+    pub parameters: Vec<u64>,
+    /// Who equivocated in this auction and window, in bidder order. Their bids may stay in the tables.
+    pub equivocators: Vec<Party>,
+    /// What the previous window left for this auction's number; empty if it left nothing.
+    pub carry: Vec<u8>,
+}
+
+/// The standing bids for one input: auction by auction as in the batch, and within each in bidder order.
+#[derive(Clone, Default)]
+pub struct Bids {
+    /// How many bids each auction has.
+    pub counts: Vec<u32>,
+    pub senders: Vec<Party>,
+    pub slots: Vec<u8>,
+    /// Every bid's [`Prepared::clear`], end to end.
+    pub clear: Vec<u8>,
+    /// The three planes of this operator's shares of every bid's [`Prepared::sealed`], end to end.
+    pub sealed: [Vec<u8>; 3],
+}
+
+/// How one auction ended. Every honest operator gets the same.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Cleared {
+    pub outcome: Outcome,
+    /// For the next window, and fit for anyone to see. Empty in a program of one stage and no state.
+    pub carry: Vec<u8>,
+}
+
+/// One party in one auction.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Seat<'a> {
+    pub window: Window,
+    pub auction: AuctionId,
+    pub parameters: &'a [u64],
+    pub party: Party,
+}
+
+/// One bid as its sender's own program leaves it. Both lengths are constants of the input.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Prepared {
+    /// Travels as it is.
+    pub clear: Vec<u8>,
+    /// Travels under the sender's pads.
+    pub sealed: Vec<u8>,
+}
