@@ -1,0 +1,52 @@
+//! GF(8) = GF(2)[α] / (α³ + α + 1). Operator i is the point αⁱ, and a secret sits at 0.
+
+use bulkhead_primitives::OperatorId;
+use std::ops::{Add, Mul};
+
+/// Bit k is the coefficient of αᵏ. Only public constants take this form; secrets are bit-sliced.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Small(pub u8);
+
+impl Small {
+    pub const ZERO: Self = Self(0);
+    pub const ONE: Self = Self(1);
+
+    pub fn power_of_alpha(exponent: usize) -> Self {
+        Self([1, 2, 4, 3, 6, 7, 5][exponent % 7])
+    }
+
+    pub fn point(operator: OperatorId) -> Self {
+        Self::power_of_alpha(operator.index())
+    }
+
+    fn inverse(self) -> Self {
+        Self([0, 1, 5, 6, 7, 2, 3, 4][usize::from(self.0)])
+    }
+
+    pub fn bit(self, plane: usize) -> bool {
+        self.0 >> plane & 1 == 1
+    }
+
+    /// The value at `self` of the least polynomial that is 1 at `one` and 0 at `zeros`.
+    pub fn lagrange(self, one: Self, zeros: impl Iterator<Item = Self>) -> Self {
+        zeros.fold(Self::ONE, |product, zero| product * (self + zero) * (one + zero).inverse())
+    }
+}
+
+impl Add for Small {
+    type Output = Self;
+
+    #[expect(clippy::suspicious_arithmetic_impl, reason = "the characteristic is 2")]
+    fn add(self, other: Self) -> Self {
+        Self(self.0 ^ other.0)
+    }
+}
+
+impl Mul for Small {
+    type Output = Self;
+
+    fn mul(self, other: Self) -> Self {
+        let wide = (0..3).filter(|&k| other.bit(k)).fold(0, |sum, k| sum ^ self.0 << k);
+        Self(wide & 7 ^ wide >> 3 ^ wide >> 3 << 1)
+    }
+}

@@ -1,0 +1,35 @@
+//! What a pseudorandom value is for. A value masks one thing only, so each use has a label of its own.
+
+use bulkhead_primitives::{AuctionId, DeploymentId, Digest, Party, PublicKey, Window};
+use serde::Serialize;
+
+/// Names a key derived from a seed. The derivation adds the genesis, the epoch and the seed's holders.
+#[derive(Serialize)]
+pub(crate) enum Label<'a> {
+    /// A party with no identity was never admitted, and nobody can fetch its keys.
+    PadKey {
+        deployment: DeploymentId,
+        party: Party,
+        identity: Option<&'a PublicKey>,
+    },
+    Carry {
+        written_in: Window,
+    },
+}
+
+/// Names one stream under a party's pad keys.
+#[derive(Serialize)]
+pub(crate) enum PadLabel<'a> {
+    Sheet { header: &'a Digest },
+    Output { window: Window, auction: AuctionId },
+}
+
+impl PadLabel<'_> {
+    /// Where the stream starts: 96 bits of a hash, above a 32-bit counter. Only a key's owner can put a sheet
+    /// under it, so nobody gains by searching for two labels that meet.
+    pub fn start(&self) -> u128 {
+        let mut start = [0; 16];
+        start[4..].copy_from_slice(&Digest::of("pad stream", self).0[..12]);
+        u128::from_le_bytes(start)
+    }
+}

@@ -1,0 +1,108 @@
+//! Ciphertexts that turn into shares.
+//!
+//! A party has one pad key for each seed, and its pad is the XOR of all their streams. An operator has the
+//! keys of its own seeds, which give it a *share* of that pad. So a ciphertext plus that share is a share of
+//! the plaintext, and a bidder has no way to deal inconsistent shares, or anything but bits.
+
+use crate::{
+    Holders, Rows, Seeds,
+    field::Small,
+    label::{Label, PadLabel},
+    prf::{Key, Streams},
+};
+use bulkhead_primitives::{AuctionId, Committee, DeploymentId, Digest, OperatorId, Party, PublicKey, Window};
+use serde::{Deserialize, Serialize};
+
+/// The pad keys of one party that one operator holds, in rising order of holders. For that party alone.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HeldPadKeys(Vec<Key>);
+
+/// All of a party's pad keys, for one deployment and epoch.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PadKeys(Vec<Key>);
+
+/// An operator's shares of one party's pads. Making one takes microseconds, so keep it for the epoch.
+pub struct PadShares(Streams);
+
+/// An operator's shares of the pads under which one window leaves its secrets. Nobody holds these pads.
+pub struct CarryPads(Streams);
+
+impl Seeds {
+    /// What to send to a party that has shown, on an encrypted link, that it is `identity`.
+    pub fn pad_keys(&self, deployment: DeploymentId, party: Party, identity: &PublicKey) -> HeldPadKeys {
+        HeldPadKeys(self.derive(&Label::PadKey { deployment, party, identity: Some(identity) }))
+    }
+
+    /// A program may address an output to a party that was never admitted. It has no `identity`, and nobody
+    /// can read that output.
+    pub fn pad_shares(
+        &self,
+        deployment: DeploymentId,
+        party: Party,
+        identity: Option<&PublicKey>,
+    ) -> PadShares {
+        PadShares(self.streams(&Label::PadKey { deployment, party, identity }))
+    }
+
+    /// These must be the seeds of the epoch of `written_in`, also when a later window reads.
+    pub fn carry_pads(&self, written_in: Window) -> CarryPads {
+        CarryPads(self.streams(&Label::Carry { written_in }))
+    }
+}
+
+impl PadKeys {
+    /// Takes each key once t + 1 of its holders agree on it; `None` until that is so for every key.
+    /// The honest operators' answers always suffice. An operator counts once, however often it is listed.
+    pub fn agreed<'a>(
+        committee: Committee,
+        answers: impl IntoIterator<Item = (OperatorId, &'a HeldPadKeys)>,
+    ) -> Option<Self> {
+        let answers: std::collections::BTreeMap<_, _> = answers.into_iter().collect();
+        let agreed = |holders: Holders| {
+            let claim = |operator| {
+                let place = Holders::including(committee, operator).position(|other| other == holders)?;
+                answers.get(&operator)?.0.get(place)
+            };
+            let claims: Vec<&Key> = holders.members().filter_map(claim).collect();
+            let support = |key: &Key| claims.iter().filter(|&&other| other == key).count();
+            claims.iter().find(|key| support(key) >= committee.witnesses()).map(|&key| key.clone())
+        };
+        Holders::all(committee).map(agreed).collect::<Option<_>>().map(Self)
+    }
+
+    /// Encrypts a sheet's secret bytes in place, or decrypts them. `header` is the hash of the *whole* header,
+    /// fresh salt included, and must never be used for other bytes.
+    pub fn seal(&self, header: &Digest, bytes: &mut [u8]) {
+        self.apply(&PadLabel::Sheet { header }, bytes);
+    }
+
+    /// Decrypts a private output in place.
+    pub fn open_output(&self, window: Window, auction: AuctionId, bytes: &mut [u8]) {
+        self.apply(&PadLabel::Output { window, auction }, bytes);
+    }
+
+    fn apply(&self, label: &PadLabel, bytes: &mut [u8]) {
+        Streams::new(self.0.iter().map(|key| (key, Small::ONE))).add_to(label.start(), [bytes]);
+    }
+}
+
+impl PadShares {
+    /// Appends shares of the bytes that [`PadKeys::seal`] turned into `ciphertext`.
+    pub fn share_sheet(&self, header: &Digest, ciphertext: &[u8], to: &mut Rows) {
+        let planes = to.grow(ciphertext.len());
+        planes[0].copy_from_slice(ciphertext);
+        self.0.add_to(PadLabel::Sheet { header }.start(), planes);
+    }
+
+    /// Appends shares of the pad that [`PadKeys::open_output`] takes off.
+    pub fn output_pad(&self, window: Window, auction: AuctionId, bytes: usize, to: &mut Rows) {
+        self.0.add_to(PadLabel::Output { window, auction }.start(), to.grow(bytes));
+    }
+}
+
+impl CarryPads {
+    /// Appends shares of the first `bytes` of an auction's pad.
+    pub fn pad(&self, auction: AuctionId, bytes: usize, to: &mut Rows) {
+        self.0.add_to(u128::from(auction) << 64, to.grow(bytes));
+    }
+}
