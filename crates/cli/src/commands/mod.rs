@@ -1,0 +1,42 @@
+//! One file for each subcommand. The documentation of its `Arguments` is its `--help`.
+
+macro_rules! subcommands {
+    ($($variant:ident => $module:ident,)*) => {
+        #[derive(Debug, clap::Subcommand)]
+        pub enum Command {
+            $($variant($module::Arguments),)*
+        }
+
+        impl Command {
+            pub fn run(self) -> anyhow::Result<()> {
+                match self {
+                    $(Self::$variant(arguments) => $module::run(arguments),)*
+                }
+            }
+        }
+    };
+}
+
+// For the author of a rule.
+
+// For trying a rule on one machine.
+
+// For a bidder.
+
+// For an operator.
+
+// For the shell.
+pub mod completions;
+
+subcommands! {
+    // For the author of a rule.
+
+    // For trying a rule on one machine.
+
+    // For a bidder.
+
+    // For an operator.
+
+    // For the shell.
+    Completions => completions,
+}

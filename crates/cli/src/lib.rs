@@ -1,0 +1,47 @@
+//! The `bulkhead` command. It is a library too, so that `bulkhead-lab` can offer the same subcommands.
+//!
+//! The exit code is 0 when the work is done, 1 when it was refused or went wrong (with the reason on
+//! standard error), and 2 for bad usage.
+
+pub mod commands;
+
+use std::{io, process::ExitCode};
+use tracing_subscriber::EnvFilter;
+
+/// Frames are allocated on one thread and freed on another, which the system's allocator does slowly.
+pub use mimalloc::MiMalloc as Allocator;
+
+/// Sealed-bid auctions with no trusted auctioneer.
+#[derive(Debug, clap::Parser)]
+#[command(name = "bulkhead", version)]
+pub struct Arguments {
+    #[command(subcommand)]
+    pub command: commands::Command,
+}
+
+/// Logs to standard error. `BULKHEAD_LOG` says how much, and `BULKHEAD_LOG_FORMAT=json` in what form.
+pub fn start_logging() {
+    let filter = EnvFilter::try_from_env("BULKHEAD_LOG").unwrap_or_else(|_| "error,bulkhead=info".into());
+    let logs = tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer(io::stderr)
+        .with_ansi(io::IsTerminal::is_terminal(&io::stderr()));
+    if std::env::var("BULKHEAD_LOG_FORMAT").is_ok_and(|format| format == "json") {
+        logs.json().init();
+    } else {
+        logs.init();
+    }
+}
+
+/// Says what went wrong, if anything did. A reader that has gone away, as `head` does, is not wrong.
+pub fn exit_code(outcome: anyhow::Result<()>) -> ExitCode {
+    let Err(error) = outcome else { return ExitCode::SUCCESS };
+    if error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe) {
+        return ExitCode::SUCCESS;
+    }
+    let reason = format!("{error:#}");
+    // A compiler's diagnostic comes with its own heading, in colour on a terminal.
+    let heading = if reason.starts_with("error") || reason.starts_with('\x1b') { "" } else { "error: " };
+    eprintln!("{heading}{reason}");
+    ExitCode::FAILURE
+}

@@ -1,0 +1,11 @@
+use clap::Parser;
+use std::process::ExitCode;
+
+#[global_allocator]
+static ALLOCATOR: bulkhead::Allocator = bulkhead::Allocator;
+
+fn main() -> ExitCode {
+    let arguments = bulkhead::Arguments::parse();
+    bulkhead::start_logging();
+    bulkhead::exit_code(arguments.command.run())
+}
