@@ -1,0 +1,92 @@
+//! What a [`Host`](crate::Host) is made of. Node code has no use for this module: it is for those who
+//! supply a world, real or simulated, or who tamper with one.
+
+use bulkhead_primitives::{PublicKey, SecretKey, Time};
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use std::{
+    io,
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll},
+    time::Duration,
+};
+
+#[derive(Clone)]
+pub struct Backends {
+    pub scheduler: Arc<dyn Scheduler>,
+    pub disk: Arc<dyn Disk>,
+    pub network: Arc<dyn Network>,
+}
+
+pub type Sleep = Pin<Box<dyn Future<Output = ()> + Send + Sync>>;
+
+/// An operation that may fail.
+pub type Attempt<'a, T> = BoxFuture<'a, io::Result<T>>;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Pool {
+    Light,
+    Heavy,
+}
+
+pub trait Scheduler: Send + Sync {
+    fn now(&self) -> Time;
+    fn sleep(&self, span: Duration) -> Sleep;
+    fn spawn(&self, pool: Pool, task: BoxFuture<'static, ()>);
+    fn parallelism(&self) -> usize;
+    fn entropy(&self) -> [u8; 32];
+}
+
+/// Folders of files, one level deep. Creating and removing are durable once they return.
+pub trait Disk: Send + Sync {
+    /// The file, made empty if there was none, and its length. All that it holds is durable.
+    fn open<'a>(&'a self, folder: &'a str, name: &'a str) -> Attempt<'a, (Arc<dyn File>, u64)>;
+    /// Removes one file, or the whole folder. Fails with `NotFound` if there is no such thing.
+    fn remove<'a>(&'a self, folder: &'a str, name: Option<&'a str>) -> Attempt<'a, ()>;
+    /// The folder's files, sorted. Fails with `NotFound` if there is no such folder.
+    fn list<'a>(&'a self, folder: &'a str) -> Attempt<'a, Vec<String>>;
+}
+
+/// A crash may keep any part of what was changed since the last sync.
+pub trait File: Send + Sync {
+    /// Reads exactly `length` bytes.
+    fn read(&self, offset: u64, length: usize) -> Attempt<'_, Vec<u8>>;
+    fn write(&self, offset: u64, bytes: Bytes) -> Attempt<'_, ()>;
+    fn resize(&self, length: u64) -> Attempt<'_, ()>;
+    fn sync(&self) -> Attempt<'_, ()>;
+}
+
+pub trait Network: Send + Sync {
+    fn listen<'a>(&'a self, address: &'a str, key: &'a SecretKey) -> Attempt<'a, Box<dyn Acceptor>>;
+    /// Fails unless whoever answers holds `peer`'s secret key.
+    fn connect<'a>(
+        &'a self,
+        address: &'a str,
+        key: &'a SecretKey,
+        peer: &'a PublicKey,
+    ) -> Attempt<'a, Connection>;
+}
+
+pub trait Acceptor: Send + Sync {
+    /// The address that was bound, with its port filled in.
+    fn address(&self) -> String;
+    fn poll_accept(&mut self, context: &mut Context) -> Poll<Connection>;
+}
+
+/// An authenticated connection. It closes when both halves are dropped.
+pub struct Connection {
+    pub peer: PublicKey,
+    pub reader: Box<dyn Reader>,
+    pub writer: Box<dyn Writer>,
+}
+
+pub trait Reader: Send + Sync {
+    /// The next frame. The end of the connection is an error, and so is a frame over the limit.
+    fn poll_read(&mut self, context: &mut Context, frame_bytes_max: usize) -> Poll<io::Result<Bytes>>;
+}
+
+pub trait Writer: Send {
+    /// Waits while the peer is slow to take them.
+    fn write(&mut self, frames: Vec<Bytes>) -> Attempt<'_, ()>;
+}

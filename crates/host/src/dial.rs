@@ -1,0 +1,162 @@
+//! A link that mends itself.
+//!
+//! Frames sent while there is no connection wait for the next attempt at one, and are dropped if it
+//! fails, so a dead peer costs no memory. [`Event::Connected`] is the cue to send again what matters.
+
+use crate::{Host, Limits, Sender, Task, backend::Connection, outbox::FRAME_OVERHEAD_BYTES};
+use bulkhead_primitives::{PublicKey, SecretKey};
+use bytes::Bytes;
+use rand::RngExt;
+use std::{future::poll_fn, io, sync::Arc, time::Duration};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+
+const PAUSE_MIN: Duration = Duration::from_millis(20);
+const PAUSE_MAX: Duration = Duration::from_secs(2);
+
+/// Whom to keep a link to.
+#[derive(Clone)]
+pub struct Dial {
+    pub address: String,
+    pub key: SecretKey,
+    pub peer: PublicKey,
+    pub limits: Limits,
+    /// Written first on every connection.
+    pub greeting: Option<Bytes>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Event {
+    /// There is a new connection. Anything sent before may have been lost.
+    Connected,
+    Frame(Bytes),
+    Disconnected,
+}
+
+/// The receiving end of a link that mends itself. Dropping it ends the link.
+pub struct Events {
+    queue: mpsc::UnboundedReceiver<Delivery<()>>,
+    _task: Task,
+}
+
+impl Events {
+    /// Cancelling this loses nothing.
+    pub async fn recv(&mut self) -> Event {
+        match self.queue.recv().await {
+            Some(delivery) => delivery.event,
+            None => std::future::pending().await,
+        }
+    }
+}
+
+pub(crate) struct Delivery<From> {
+    pub from: From,
+    pub event: Event,
+    _room: OwnedSemaphorePermit,
+}
+
+/// One peer's way into a queue of events. It stops reading while its share of the queue is full.
+pub(crate) struct Chute<From> {
+    from: From,
+    queue: mpsc::UnboundedSender<Delivery<From>>,
+    room: Arc<Semaphore>,
+    room_bytes: u32,
+}
+
+impl<From: Copy> Chute<From> {
+    pub fn new(from: From, queue: mpsc::UnboundedSender<Delivery<From>>, limits: Limits) -> Self {
+        let room_bytes = limits.queue_bytes.clamp(1, 1 << 28);
+        Self { from, queue, room: Arc::new(Semaphore::new(room_bytes)), room_bytes: room_bytes as u32 }
+    }
+
+    pub async fn deliver(&self, event: Event) {
+        let bytes = FRAME_OVERHEAD_BYTES + if let Event::Frame(frame) = &event { frame.len() } else { 0 };
+        let cost = bytes.min(self.room_bytes as usize) as u32;
+        if let Ok(room) = self.room.clone().acquire_many_owned(cost).await {
+            self.queue.send(Delivery { from: self.from, event, _room: room }).ok();
+        }
+    }
+}
+
+impl Host {
+    /// Keeps a link up for as long as the events are held, and tries again whenever it is down.
+    pub fn dial(&self, dial: Dial) -> (Sender, Events) {
+        let (deliveries, queue) = mpsc::unbounded_channel();
+        let chute = Chute::new((), deliveries, dial.limits);
+        let (sender, task) = self.dial_into(dial, chute);
+        (sender, Events { queue, _task: task })
+    }
+
+    pub(crate) fn dial_into<From>(&self, dial: Dial, chute: Chute<From>) -> (Sender, Task)
+    where
+        From: Copy + Send + Sync + 'static,
+    {
+        let sender = Sender::new(dial.limits.queue_bytes);
+        let dialler = Dialler { host: self.clone(), dial, outbox: sender.clone(), chute };
+        (sender, self.spawn(dialler.run()))
+    }
+}
+
+struct Dialler<From> {
+    host: Host,
+    dial: Dial,
+    outbox: Sender,
+    chute: Chute<From>,
+}
+
+impl<From: Copy + Send + Sync + 'static> Dialler<From> {
+    async fn run(self) {
+        let Dial { address, key, peer, .. } = &self.dial;
+        let mut random = self.host.rng();
+        let mut pause = PAUSE_MIN;
+        while !self.outbox.is_closed() {
+            match self.host.backends().network.connect(address, key, peer).await {
+                Ok(connection) => {
+                    let start = self.host.now();
+                    let outcome = self.converse(connection).await;
+                    tracing::debug!(address, ?outcome, "link lost");
+                    self.chute.deliver(Event::Disconnected).await;
+                    // A peer that hangs up at once is turning us away, and gets no quicker a retry.
+                    if self.host.now().since(start) > PAUSE_MAX {
+                        pause = PAUSE_MIN;
+                    }
+                }
+                Err(error) => {
+                    tracing::trace!(address, %error, "cannot connect");
+                    self.outbox.take();
+                }
+            }
+            self.host.sleep(random.random_range(pause / 2..=pause)).await;
+            pause = (pause * 3 / 2).min(PAUSE_MAX);
+        }
+    }
+
+    async fn converse(&self, connection: Connection) -> io::Result<()> {
+        let Connection { mut reader, mut writer, .. } = connection;
+        if let Some(greeting) = &self.dial.greeting {
+            writer.write(vec![greeting.clone()]).await?;
+        }
+        // Writing is a task of its own, so that a link can encrypt and decrypt at once.
+        let (host, outbox) = (self.host.clone(), self.outbox.clone());
+        let writing = self.host.spawn(async move { outbox.drain_into(&mut *writer, &host).await });
+        let reading = async {
+            self.chute.deliver(Event::Connected).await;
+            loop {
+                let frame =
+                    poll_fn(|context| reader.poll_read(context, self.dial.limits.frame_bytes)).await?;
+                self.chute.deliver(Event::Frame(frame)).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            outcome = reading => outcome,
+            outcome = writing => outcome,
+        }
+    }
+}
+
+impl<From> Drop for Dialler<From> {
+    fn drop(&mut self) {
+        self.outbox.close();
+        self.outbox.take();
+    }
+}

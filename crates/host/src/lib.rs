@@ -1,0 +1,138 @@
+//! A node's only way to the clock, the disk, the network, randomness and other threads.
+//!
+//! Code that touches the world through a [`Host`] alone is deterministic given that host, so the very
+//! same code runs on a machine ([`Runtime`]) and in the seeded simulator. What a host promises:
+//!
+//! - **Time** may be wrong by any amount, and a node may stand still for any length of it.
+//! - **Tasks** stop when their [`Task`] is dropped. Heavy ones have threads of their own, so that they
+//!   never keep a receipt or a vote waiting.
+//! - **A [`Journal`]** holds, after any crash, a prefix of what was appended that includes all that
+//!   was synced. Nothing stops a disk from being swapped for an older or an empty one.
+//! - **A [`Link`]** delivers whole frames that only its peer's key can have sent and nobody else can
+//!   read. Frames may be lost, repeated or reordered. Sending never blocks.
+
+pub mod backend;
+mod dial;
+mod journal;
+mod link;
+mod mesh;
+mod outbox;
+mod task;
+
+pub use dial::{Dial, Event, Events};
+pub use journal::{DiskError, Journal};
+pub use link::{Incoming, Limits, Link, Listener, Receiver};
+pub use mesh::{Inbox, Mesh};
+pub use outbox::Sender;
+pub use task::{Task, Tasks};
+
+use backend::{Backends, Pool, Sleep};
+use bulkhead_primitives::Time;
+use rand::SeedableRng;
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    task::Poll,
+    time::Duration,
+};
+
+/// A cryptographic generator, seeded by the host.
+pub type Rng = rand::rngs::StdRng;
+
+/// One process's view of the world. Clones are cheap, and share everything.
+#[derive(Clone)]
+pub struct Host(Arc<Shared>);
+
+struct Shared {
+    backends: Backends,
+    sent_bytes: AtomicU64,
+}
+
+impl Host {
+    pub fn new(backends: Backends) -> Self {
+        Self(Arc::new(Shared { backends, sent_bytes: AtomicU64::new(0) }))
+    }
+
+    /// What this host is made of, for building another that wraps some of it.
+    pub fn backends(&self) -> &Backends {
+        &self.0.backends
+    }
+
+    pub fn now(&self) -> Time {
+        self.backends().scheduler.now()
+    }
+
+    /// The span counts from this call, not from the first poll.
+    pub fn sleep(&self, span: Duration) -> Sleep {
+        self.backends().scheduler.sleep(span)
+    }
+
+    /// Once this ends, [`Self::now`] has reached `moment`. It may be [`Time::NEVER`].
+    pub fn sleep_until(&self, moment: Time) -> Sleep {
+        // The clock can be set while we sleep, so we look at it again now and then.
+        const LONGEST_NAP: Duration = Duration::from_secs(10);
+        let host = self.clone();
+        Box::pin(async move {
+            if moment == Time::NEVER {
+                return std::future::pending().await;
+            }
+            while host.now() < moment {
+                host.sleep(moment.since(host.now()).min(LONGEST_NAP)).await;
+            }
+        })
+    }
+
+    /// `None` if `work` is not done in time.
+    pub async fn timeout<T>(&self, span: Duration, work: impl Future<Output = T>) -> Option<T> {
+        tokio::select! {
+            biased;
+            value = work => Some(value),
+            () = self.sleep(span) => None,
+        }
+    }
+
+    /// Lets other tasks run.
+    pub async fn yield_now(&self) {
+        let mut yielded = false;
+        std::future::poll_fn(|context| {
+            if std::mem::replace(&mut yielded, true) {
+                return Poll::Ready(());
+            }
+            context.waker().wake_by_ref();
+            Poll::Pending
+        })
+        .await;
+    }
+
+    /// Starts a task that never computes for more than about a millisecond between awaits.
+    pub fn spawn<T: Send + 'static>(&self, work: impl Future<Output = T> + Send + 'static) -> Task<T> {
+        Task::start(&*self.backends().scheduler, Pool::Light, work)
+    }
+
+    /// Starts a task that computes for as long as it likes between awaits.
+    pub fn spawn_heavy<T: Send + 'static>(&self, work: impl Future<Output = T> + Send + 'static) -> Task<T> {
+        Task::start(&*self.backends().scheduler, Pool::Heavy, work)
+    }
+
+    /// Runs a function among the heavy tasks.
+    pub fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> Task<T> {
+        self.spawn_heavy(async move { work() })
+    }
+
+    /// How many heavy tasks run at once. It may shape how work is split, never what is sent.
+    pub fn parallelism(&self) -> usize {
+        self.backends().scheduler.parallelism()
+    }
+
+    /// A new generator, independent of every other.
+    pub fn rng(&self) -> Rng {
+        Rng::from_seed(self.backends().scheduler.entropy())
+    }
+
+    /// The size of all frames written to links so far.
+    pub fn sent_bytes(&self) -> u64 {
+        self.0.sent_bytes.load(Ordering::Relaxed)
+    }
+}

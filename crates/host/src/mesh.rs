@@ -1,0 +1,123 @@
+//! Links to all the other operators, with one inbox.
+//!
+//! Each operator dials each other one and sends on the link that it dialled. It hears on the links that
+//! the others dialled, which its listener hands over with [`Mesh::adopt`].
+
+use crate::{
+    Dial, Event, Host, Limits, Link, Sender, Task,
+    dial::{Chute, Delivery},
+};
+use bulkhead_primitives::{OperatorId, PublicKey, SecretKey};
+use bytes::Bytes;
+use parking_lot::{Mutex, RwLock};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
+use tokio::sync::mpsc;
+
+/// An operator has more than one link to us while an old one lingers, or while it moves a shard.
+const ADOPTED_MAX: usize = 4;
+
+/// The sending side. Clones share it, and all links end when the last one is dropped.
+#[derive(Clone)]
+pub struct Mesh(Arc<Links>);
+
+struct Links {
+    host: Host,
+    key: SecretKey,
+    limits: Limits,
+    greeting: Option<Bytes>,
+    deliveries: mpsc::UnboundedSender<Delivery<OperatorId>>,
+    routes: RwLock<BTreeMap<OperatorId, Route>>,
+    adopted: Mutex<BTreeMap<OperatorId, VecDeque<Task>>>,
+}
+
+struct Route {
+    address: String,
+    peer: PublicKey,
+    sender: Sender,
+    _task: Task,
+}
+
+/// What the other operators send. No peer can fill more than `queue_bytes` of it with each link.
+pub struct Inbox(mpsc::UnboundedReceiver<Delivery<OperatorId>>);
+
+impl Inbox {
+    /// `Connected` and `Disconnected` are about the link on which we send to that operator.
+    /// Cancelling this loses nothing.
+    pub async fn recv(&mut self) -> (OperatorId, Event) {
+        match self.0.recv().await {
+            Some(delivery) => (delivery.from, delivery.event),
+            None => std::future::pending().await,
+        }
+    }
+
+    /// An event that is already waiting.
+    pub fn try_recv(&mut self) -> Option<(OperatorId, Event)> {
+        self.0.try_recv().ok().map(|delivery| (delivery.from, delivery.event))
+    }
+}
+
+impl Mesh {
+    /// A mesh with no routes yet. The greeting tells a peer's listener which mesh a link is for.
+    pub fn new(host: &Host, key: &SecretKey, limits: Limits, greeting: Option<Bytes>) -> (Self, Inbox) {
+        let (deliveries, inbox) = mpsc::unbounded_channel();
+        let (routes, adopted) = Default::default();
+        let links =
+            Links { host: host.clone(), key: key.clone(), limits, greeting, deliveries, routes, adopted };
+        (Self(Arc::new(links)), Inbox(inbox))
+    }
+
+    /// Says where an operator is, from now on. Saying the same again changes nothing.
+    pub fn route(&self, operator: OperatorId, address: &str, peer: &PublicKey) {
+        let Links { host, key, limits, greeting, routes, .. } = &*self.0;
+        let mut routes = routes.write();
+        if routes.get(&operator).is_some_and(|route| route.address == address && route.peer == *peer) {
+            return;
+        }
+        let dial = Dial {
+            address: address.into(),
+            key: key.clone(),
+            peer: peer.clone(),
+            limits: *limits,
+            greeting: greeting.clone(),
+        };
+        let (sender, task) = host.dial_into(dial, self.chute(operator));
+        routes.insert(operator, Route { address: address.into(), peer: peer.clone(), sender, _task: task });
+    }
+
+    /// Hears `operator` on a link that it dialled. The caller has checked that the key is that operator's.
+    pub fn adopt(&self, operator: OperatorId, link: Link) {
+        let (mut receiver, chute) = (link.receiver, self.chute(operator));
+        receiver.limit_frames(self.0.limits.frame_bytes);
+        let task = self.0.host.spawn(async move {
+            while let Some(frame) = receiver.recv().await {
+                chute.deliver(Event::Frame(frame)).await;
+            }
+        });
+        let mut adopted = self.0.adopted.lock();
+        let tasks = adopted.entry(operator).or_default();
+        tasks.retain(|task| !task.is_finished());
+        if tasks.len() == ADOPTED_MAX {
+            tasks.pop_front();
+        }
+        tasks.push_back(task);
+    }
+
+    /// Queues a frame. Returns false if it was dropped for want of a route or of room.
+    pub fn send(&self, to: OperatorId, frame: Bytes) -> bool {
+        self.0.routes.read().get(&to).is_some_and(|route| route.sender.send(frame))
+    }
+
+    /// Queues a frame for every operator that has a route.
+    pub fn broadcast(&self, frame: Bytes) {
+        for route in self.0.routes.read().values() {
+            route.sender.send(frame.clone());
+        }
+    }
+
+    fn chute(&self, operator: OperatorId) -> Chute<OperatorId> {
+        Chute::new(operator, self.0.deliveries.clone(), self.0.limits)
+    }
+}

@@ -1,0 +1,135 @@
+//! The bounded queue between those who send and the one task that writes.
+
+use crate::{Host, backend::Writer};
+use bytes::Bytes;
+use futures::task::AtomicWaker;
+use parking_lot::Mutex;
+use std::{
+    future::poll_fn,
+    io,
+    sync::{Arc, atomic::Ordering},
+    task::Poll,
+};
+use tokio::sync::Notify;
+
+/// What a queued frame costs beyond its bytes, so that empty ones are limited too.
+pub(crate) const FRAME_OVERHEAD_BYTES: usize = 32;
+
+/// The sending end of a link. Clones share one queue.
+#[derive(Clone)]
+pub struct Sender(Arc<Outbox>);
+
+struct Outbox {
+    queue: Mutex<Queue>,
+    bytes_max: usize,
+    filled: AtomicWaker,
+    drained: Notify,
+}
+
+#[derive(Default)]
+struct Queue {
+    frames: Vec<Bytes>,
+    bytes: usize,
+    closed: bool,
+}
+
+enum Refusal {
+    Full(Bytes),
+    Closed,
+}
+
+impl Sender {
+    pub(crate) fn new(bytes_max: usize) -> Self {
+        let (queue, filled, drained) = Default::default();
+        Self(Arc::new(Outbox { queue, bytes_max, filled, drained }))
+    }
+
+    /// Queues a frame. If the queue is full or the link is closed, drops it and returns false.
+    pub fn send(&self, frame: Bytes) -> bool {
+        self.push(frame).is_ok()
+    }
+
+    /// Queues a frame once there is room, for streaming much to one peer at that peer's own pace.
+    /// Returns false if the link is closed.
+    pub async fn send_when_ready(&self, mut frame: Bytes) -> bool {
+        loop {
+            let drained = self.0.drained.notified();
+            match self.push(frame) {
+                Ok(()) => return true,
+                Err(Refusal::Closed) => return false,
+                Err(Refusal::Full(returned)) => frame = returned,
+            }
+            drained.await;
+        }
+    }
+
+    /// Whether nothing that is sent will ever arrive.
+    pub fn is_closed(&self) -> bool {
+        self.0.queue.lock().closed
+    }
+
+    /// Takes no more frames. Those already queued are still written, if the peer is quick about it.
+    pub fn close(&self) {
+        self.0.queue.lock().closed = true;
+        self.0.filled.wake();
+        self.0.drained.notify_waiters();
+    }
+
+    fn push(&self, frame: Bytes) -> Result<(), Refusal> {
+        let mut queue = self.0.queue.lock();
+        if queue.closed {
+            return Err(Refusal::Closed);
+        }
+        let was_empty = queue.frames.is_empty();
+        let bytes = queue.bytes + frame.len() + FRAME_OVERHEAD_BYTES;
+        if bytes > self.0.bytes_max && !was_empty {
+            return Err(Refusal::Full(frame));
+        }
+        queue.bytes = bytes;
+        queue.frames.push(frame);
+        drop(queue);
+        if was_empty {
+            self.0.filled.wake();
+        }
+        Ok(())
+    }
+
+    /// Empties the queue.
+    pub(crate) fn take(&self) -> Vec<Bytes> {
+        let mut queue = self.0.queue.lock();
+        queue.bytes = 0;
+        let frames = std::mem::take(&mut queue.frames);
+        drop(queue);
+        self.0.drained.notify_waiters();
+        frames
+    }
+
+    pub(crate) async fn closed(&self) {
+        loop {
+            let changed = self.0.drained.notified();
+            if self.is_closed() {
+                return;
+            }
+            changed.await;
+        }
+    }
+
+    /// Writes all that is queued, in as few writes as it can, until the queue is closed and empty.
+    pub(crate) async fn drain_into(&self, writer: &mut dyn Writer, host: &Host) -> io::Result<()> {
+        loop {
+            poll_fn(|context| {
+                self.0.filled.register(context.waker());
+                let queue = self.0.queue.lock();
+                if queue.frames.is_empty() && !queue.closed { Poll::Pending } else { Poll::Ready(()) }
+            })
+            .await;
+            let frames = self.take();
+            if frames.is_empty() {
+                return Ok(());
+            }
+            let bytes: usize = frames.iter().map(Bytes::len).sum();
+            writer.write(frames).await?;
+            host.0.sent_bytes.fetch_add(bytes as u64, Ordering::Relaxed);
+        }
+    }
+}
