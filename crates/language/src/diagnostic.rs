@@ -1,0 +1,149 @@
+//! Errors in a program: what is wrong, where, and how to mend it.
+
+use annotate_snippets::{AnnotationKind, Level, Renderer, Snippet};
+use serde::{Deserialize, Serialize};
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum File {
+    #[default]
+    Program,
+    Std,
+}
+
+/// A range of bytes in a file.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Span {
+    pub file: File,
+    pub start: u32,
+    pub end: u32,
+}
+
+impl Span {
+    /// Whether it lies in the author's file.
+    pub fn is_authored(self) -> bool {
+        self.file == File::Program
+    }
+
+    /// From the start of this span to the end of a later one.
+    pub fn to(self, later: Self) -> Self {
+        Self { end: later.end.max(self.end), ..self }
+    }
+
+    pub fn range(self) -> std::ops::Range<usize> {
+        self.start as usize..self.end as usize
+    }
+}
+
+/// The author's file.
+#[derive(Debug, Clone, Copy)]
+pub struct Source<'a> {
+    pub path: &'a str,
+    pub text: &'a str,
+}
+
+impl<'a> Source<'a> {
+    fn file(self, file: File) -> Self {
+        match file {
+            File::Program => self,
+            File::Std => Self { path: "std.bh", text: crate::STD },
+        }
+    }
+
+    /// The text under a span, be it in this file or in `std`.
+    pub fn excerpt(self, span: Span) -> &'a str {
+        self.file(span.file).text.get(span.range()).unwrap_or("")
+    }
+
+    /// The line on which a span starts, from 1.
+    pub fn line(self, span: Span) -> usize {
+        1 + self.excerpt(Span { start: 0, end: span.start, ..span }).matches('\n').count()
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Diagnostic {
+    /// The kind of error, in a word or three: `syntax`, `implicit-flow`.
+    pub code: String,
+    pub message: String,
+    /// Where it is.
+    pub primary: Mark,
+    /// Other places that explain it.
+    pub related: Vec<Mark>,
+    pub notes: Vec<String>,
+    /// How to mend it.
+    pub help: Option<String>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mark {
+    pub span: Span,
+    pub text: String,
+}
+
+impl Diagnostic {
+    pub fn new(code: &str, span: Span, message: impl Into<String>) -> Self {
+        Self {
+            code: code.into(),
+            message: message.into(),
+            primary: Mark { span, text: String::new() },
+            related: Vec::new(),
+            notes: Vec::new(),
+            help: None,
+        }
+    }
+
+    /// Sets the words under the primary span.
+    pub fn here(mut self, text: impl Into<String>) -> Self {
+        self.primary.text = text.into();
+        self
+    }
+
+    pub fn related(mut self, span: Span, text: impl Into<String>) -> Self {
+        self.related.push(Mark { span, text: text.into() });
+        self
+    }
+
+    pub fn note(mut self, text: impl Into<String>) -> Self {
+        self.notes.push(text.into());
+        self
+    }
+
+    pub fn help(mut self, text: impl Into<String>) -> Self {
+        self.help = Some(text.into());
+        self
+    }
+
+    /// The error as a terminal shows it, without a final newline.
+    pub fn render(&self, source: Source, colour: bool) -> String {
+        let marks = || {
+            let related = self.related.iter().map(|mark| (AnnotationKind::Context, mark));
+            [(AnnotationKind::Primary, &self.primary)].into_iter().chain(related)
+        };
+        let snippets = [File::Program, File::Std].into_iter().filter_map(|file| {
+            let Source { path, text } = source.file(file);
+            let within =
+                marks().filter(|(_, mark)| mark.span.file == file && text.get(mark.span.range()).is_some());
+            let annotations: Vec<_> = within
+                .map(|(kind, mark)| {
+                    kind.span(mark.span.range()).label(Some(&mark.text).filter(|text| !text.is_empty()))
+                })
+                .collect();
+            (!annotations.is_empty()).then(|| Snippet::source(text).path(path).annotations(annotations))
+        });
+        let group =
+            annotate_snippets::Group::with_title(Level::ERROR.primary_title(&self.message).id(&self.code))
+                .elements(snippets)
+                .elements(self.notes.iter().map(|note| Level::NOTE.message(note)))
+                .elements(self.help.iter().map(|help| Level::HELP.message(help)));
+        if colour { Renderer::styled() } else { Renderer::plain() }.render(&[group])
+    }
+
+    /// Several errors, with a blank line between each two.
+    pub fn render_all(diagnostics: &[Self], source: Source, colour: bool) -> String {
+        diagnostics
+            .iter()
+            .map(|diagnostic| diagnostic.render(source, colour))
+            .collect::<Vec<_>>()
+            .join("\n\n")
+    }
+}

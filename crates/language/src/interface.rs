@@ -1,0 +1,168 @@
+//! What a program looks like from outside: who takes part, what they give and what they get.
+
+use crate::{ir::Type, scalar::Scalar};
+use bulkhead_primitives::{Committee, Party};
+use serde::{Deserialize, Serialize};
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Interface {
+    pub name: String,
+    /// The program trusts that no more than [`Committee::faults`] of these operators collude.
+    pub committee: Committee,
+    /// [`Party::role`] is a place in this list.
+    pub roles: Vec<Role>,
+    /// Public, and given for each auction. They travel as words: each one's [`Shape::columns`] in turn.
+    pub parameters: Vec<Field>,
+    /// The name of each stage. There is at least one.
+    pub stages: Vec<String>,
+    pub inputs: Vec<Input>,
+    pub outputs: Vec<Output>,
+    /// The policy for equivocators. If one of them is among these, the stage aborts before it starts, naming
+    /// the first in bidder order. Any other loses all its bids in that stage of that auction.
+    pub equivocation_aborts: Vec<Giver>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Role {
+    /// As in the source: `Carrier`. Outside, its members are `carrier-0`, `carrier-1`, and so on.
+    pub name: String,
+    /// Whether it has any number of members. If not, it has only number 0.
+    pub family: bool,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Field {
+    pub name: String,
+    pub shape: Shape,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Input {
+    pub name: String,
+    pub stage: u8,
+    pub givers: Vec<Giver>,
+    /// Whether a party may hold a bid in each of 256 slots, or only in slot 0.
+    pub slots: bool,
+    /// One bid. It holds no list.
+    pub shape: Shape,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Giver {
+    /// Any member of this role.
+    Role(u8),
+    /// The party in this word of the parameters.
+    Parameter(usize),
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Output {
+    pub name: String,
+    pub stage: u8,
+    /// Whether it goes to everyone.
+    pub public: bool,
+    /// What one recipient gets.
+    pub shape: Shape,
+}
+
+/// The type of a value that enters or leaves a program. It fixes both its JSON and its core variables.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Shape {
+    /// One column.
+    Scalar(Scalar),
+    /// A party that is declared to be of this role. One column.
+    Member(u8),
+    /// A flag that is set if there is a value, then the value's columns.
+    Optional(Box<Shape>),
+    /// Each part's columns in turn.
+    Tuple(Vec<Shape>),
+    Record(Vec<Field>),
+    Array(Box<Shape>, usize),
+    /// A flag that is set for each row that is there, then the row's columns, all one level deeper.
+    List(Box<Shape>),
+    /// A value for each of some parties. The columns are those of a list of (party, value).
+    Table(Box<Shape>),
+}
+
+impl Shape {
+    /// The types of the core variables that hold such a value.
+    pub fn columns(&self) -> Vec<Type> {
+        let mut columns = Vec::new();
+        self.list_columns(0, &mut columns);
+        columns
+    }
+
+    fn list_columns(&self, depth: u8, columns: &mut Vec<Type>) {
+        match self {
+            Self::Scalar(scalar) => columns.push(Type { scalar: *scalar, depth }),
+            Self::Member(_) => columns.push(Type { scalar: Scalar::Party, depth }),
+            Self::Optional(value) => {
+                columns.push(Type { scalar: Scalar::Bool, depth });
+                value.list_columns(depth, columns);
+            }
+            Self::Tuple(parts) => parts.iter().for_each(|part| part.list_columns(depth, columns)),
+            Self::Record(fields) => fields.iter().for_each(|field| field.shape.list_columns(depth, columns)),
+            Self::Array(item, length) => (0..*length).for_each(|_| item.list_columns(depth, columns)),
+            Self::List(row) | Self::Table(row) => {
+                columns.push(Type { scalar: Scalar::Bool, depth: depth + 1 });
+                if matches!(self, Self::Table(_)) {
+                    columns.push(Type { scalar: Scalar::Party, depth: depth + 1 });
+                }
+                row.list_columns(depth + 1, columns);
+            }
+        }
+    }
+}
+
+impl Interface {
+    /// Whether `party` is this giver, in an auction with these parameters.
+    pub fn is_giver(&self, giver: Giver, party: Party, parameters: &[u64]) -> bool {
+        match giver {
+            Giver::Role(role) => {
+                let admits = |declared: &Role| declared.family || party.number == 0;
+                party.role == role && self.roles.get(usize::from(role)).is_some_and(admits)
+            }
+            Giver::Parameter(word) => parameters.get(word) == Some(&party.to_word()),
+        }
+    }
+
+    pub fn may_give(&self, input: &Input, party: Party, slot: u8, parameters: &[u64]) -> bool {
+        (input.slots || slot == 0)
+            && input.givers.iter().any(|&giver| self.is_giver(giver, party, parameters))
+    }
+
+    /// Whether an auction has at most one bid for this input: it comes once, from one party.
+    pub fn is_single(&self, input: &Input) -> bool {
+        let one_party = match input.givers[..] {
+            [Giver::Parameter(_)] => true,
+            [Giver::Role(role)] => self.roles.get(usize::from(role)).is_some_and(|role| !role.family),
+            _ => false,
+        };
+        one_party && !input.slots
+    }
+
+    /// The equivocator, if any, whom the policy names in an abort.
+    pub fn blame(&self, equivocators: impl IntoIterator<Item = Party>, parameters: &[u64]) -> Option<Party> {
+        let aborts = |party: &Party| {
+            self.equivocation_aborts.iter().any(|&giver| self.is_giver(giver, *party, parameters))
+        };
+        equivocators.into_iter().filter(aborts).min()
+    }
+
+    /// `carrier-3`. A word that a cheater made up may have no role, and is `nobody-3`.
+    pub fn party_name(&self, party: Party) -> String {
+        let role = self.roles.get(usize::from(party.role)).map_or("nobody", |role| &role.name);
+        format!("{}-{}", role.to_ascii_lowercase(), party.number)
+    }
+
+    pub fn party_named(&self, name: &str) -> Option<Party> {
+        let (role, number) = name.rsplit_once('-')?;
+        let party = Party { role: self.role_named(role)?, number: number.parse().ok()? };
+        (party.number <= Party::MAX_NUMBER && self.is_giver(Giver::Role(party.role), party, &[]))
+            .then_some(party)
+    }
+
+    pub fn role_named(&self, name: &str) -> Option<u8> {
+        self.roles.iter().position(|role| role.name.eq_ignore_ascii_case(name))?.try_into().ok()
+    }
+}

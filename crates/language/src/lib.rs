@@ -1,0 +1,15 @@
+//! The language in which clearing rules are written, and what a rule means.
+//!
+//! Nothing here knows how a program is split or kept secret. Labels are parsed and passed on, unchecked.
+
+mod diagnostic;
+pub mod interface;
+pub mod ir;
+pub mod scalar;
+mod value;
+
+pub use diagnostic::{Diagnostic, File, Mark, Source, Span};
+pub use value::Value;
+
+/// The standard library, which is written in the language itself.
+pub const STD: &str = include_str!("std.bh");
