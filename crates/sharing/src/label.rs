@@ -1,20 +1,13 @@
 //! What a pseudorandom value is for. A value masks one thing only, so each use has a label of its own.
 
-use bulkhead_primitives::{AuctionId, DeploymentId, Digest, Party, PublicKey, Window};
+use bulkhead_primitives::{AuctionId, DeploymentId, Digest, Party, Window};
 use serde::Serialize;
 
 /// Names a key derived from a seed. The derivation adds the genesis, the epoch and the seed's holders.
 #[derive(Serialize)]
-pub(crate) enum Label<'a> {
-    /// A party with no identity was never admitted, and nobody can fetch its keys.
-    PadKey {
-        deployment: DeploymentId,
-        party: Party,
-        identity: Option<&'a PublicKey>,
-    },
-    Carry {
-        written_in: Window,
-    },
+pub(crate) enum Label {
+    PadKey { deployment: DeploymentId, party: Party },
+    Carry { written_in: Window },
 }
 
 /// Names one stream under a party's pad keys.

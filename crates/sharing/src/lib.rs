@@ -11,6 +11,6 @@ mod shares;
 
 pub use clear::InTheClear;
 pub use joint::{Carry, Joint};
-pub use pads::{CarryPads, HeldPadKeys, PadKeys, PadShares};
+pub use pads::{CarryPads, HeldPadKeys, PadBook, PadKeys, PadShares};
 pub use seeds::{Holders, Seed, Seeds, WrongSeeds};
 pub use shares::{Rows, Shares};

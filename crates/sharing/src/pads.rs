@@ -10,8 +10,12 @@ use crate::{
     label::{Label, PadLabel},
     prf::{Key, Streams},
 };
-use bulkhead_primitives::{AuctionId, Committee, DeploymentId, Digest, OperatorId, Party, PublicKey, Window};
+use bulkhead_primitives::{AuctionId, Committee, DeploymentId, Digest, OperatorId, Party, Window};
 use serde::{Deserialize, Serialize};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex, PoisonError},
+};
 
 /// The pad keys of one party that one operator holds, in rising order of holders. For that party alone.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,20 +32,14 @@ pub struct PadShares(Streams);
 pub struct CarryPads(Streams);
 
 impl Seeds {
-    /// What to send to a party that has shown, on an encrypted link, that it is `identity`.
-    pub fn pad_keys(&self, deployment: DeploymentId, party: Party, identity: &PublicKey) -> HeldPadKeys {
-        HeldPadKeys(self.derive(&Label::PadKey { deployment, party, identity: Some(identity) }))
+    /// What to send to a party that has shown who it is, on an encrypted link. A party's number is never
+    /// given to a second identity.
+    pub fn pad_keys(&self, deployment: DeploymentId, party: Party) -> HeldPadKeys {
+        HeldPadKeys(self.derive(&Label::PadKey { deployment, party }))
     }
 
-    /// A program may address an output to a party that was never admitted. It has no `identity`, and nobody
-    /// can read that output.
-    pub fn pad_shares(
-        &self,
-        deployment: DeploymentId,
-        party: Party,
-        identity: Option<&PublicKey>,
-    ) -> PadShares {
-        PadShares(self.streams(&Label::PadKey { deployment, party, identity }))
+    pub fn pad_shares(&self, deployment: DeploymentId, party: Party) -> PadShares {
+        PadShares(self.streams(&Label::PadKey { deployment, party }))
     }
 
     /// These must be the seeds of the epoch of `written_in`, also when a later window reads.
@@ -57,7 +55,7 @@ impl PadKeys {
         committee: Committee,
         answers: impl IntoIterator<Item = (OperatorId, &'a HeldPadKeys)>,
     ) -> Option<Self> {
-        let answers: std::collections::BTreeMap<_, _> = answers.into_iter().collect();
+        let answers: BTreeMap<_, _> = answers.into_iter().collect();
         let agreed = |holders: Holders| {
             let claim = |operator| {
                 let place = Holders::including(committee, operator).position(|other| other == holders)?;
@@ -104,5 +102,35 @@ impl CarryPads {
     /// Appends shares of the first `bytes` of an auction's pad.
     pub fn pad(&self, auction: AuctionId, bytes: usize, to: &mut Rows) {
         self.0.add_to(u128::from(auction) << 64, to.grow(bytes));
+    }
+}
+
+/// An operator's shares of every party's pads for one deployment and epoch, each made on first use.
+pub struct PadBook {
+    seeds: Arc<Seeds>,
+    deployment: DeploymentId,
+    known: Mutex<BTreeMap<Party, Arc<PadShares>>>,
+}
+
+impl PadBook {
+    /// A few kilobytes each.
+    const MAX_PARTIES: usize = 1 << 13;
+
+    pub fn new(seeds: Arc<Seeds>, deployment: DeploymentId) -> Self {
+        Self { seeds, deployment, known: Mutex::default() }
+    }
+
+    pub fn of(&self, party: Party) -> Arc<PadShares> {
+        let known = || self.known.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some(shares) = known().get(&party) {
+            return shares.clone();
+        }
+        let shares = Arc::new(self.seeds.pad_shares(self.deployment, party));
+        let mut known = known();
+        if known.len() == Self::MAX_PARTIES {
+            known.pop_last();
+        }
+        known.insert(party, shares.clone());
+        shares
     }
 }
