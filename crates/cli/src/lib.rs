@@ -4,6 +4,8 @@
 //! standard error), and 2 for bad usage.
 
 pub mod commands;
+pub mod files;
+pub mod supervisor;
 
 use std::{io, process::ExitCode};
 use tracing_subscriber::EnvFilter;
@@ -36,7 +38,8 @@ pub fn start_logging() {
 /// Says what went wrong, if anything did. A reader that has gone away, as `head` does, is not wrong.
 pub fn exit_code(outcome: anyhow::Result<()>) -> ExitCode {
     let Err(error) = outcome else { return ExitCode::SUCCESS };
-    if error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe) {
+    let outermost = error.chain().next().and_then(|error| error.downcast_ref::<io::Error>());
+    if outermost.is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe) {
         return ExitCode::SUCCESS;
     }
     let reason = format!("{error:#}");

@@ -24,6 +24,7 @@ macro_rules! subcommands {
 // For a bidder.
 
 // For an operator.
+pub mod keygen;
 
 // For the shell.
 pub mod completions;
@@ -36,6 +37,7 @@ subcommands! {
     // For a bidder.
 
     // For an operator.
+    Keygen => keygen,
 
     // For the shell.
     Completions => completions,
