@@ -1,0 +1,94 @@
+//! What the compiler makes: one program for the committee, and one for each giver and each recipient.
+//!
+//! All are in the core form, and share one table of variables and one of mechanisms. Labels are gone: there is
+//! no `Annotate` and no `Endorse`, and the labels left in `Input` and `Declassify` are empty.
+//!
+//! # The committee's program
+//! A variable is [`Mechanism::Shared`] or else [clear](Mechanism::is_clear).
+//!
+//! - **Clear to shared is implicit.** Wherever a shared value is wanted, a clear one may stand: as an operand,
+//!   a yield, a list of a `Reduce` or `Scan`, an initial value of a `Loop`, or the value of a `Keep`.
+//! - **Shared to clear is explicit.** The only statement with a shared operand and a clear result that depends
+//!   on it is a `Declassify`, which is then an opening. Its `when` is clear, and where that does not hold
+//!   nothing is opened and the result is zero. A `Declassify` with a shared result opens nothing.
+//! - These are always clear: constants, parameters, lengths and whatever decides one, an input's senders and
+//!   slots, an output's `to` and `when`, an abort's operands, and the values of a public output.
+//! - A block's parameter for a row of a `Map` or `Loop` has its list's mechanism. One for a carried value or
+//!   for either row of a `Reduce` or `Scan` has that of the matching result.
+//! - An `Input` gives the senders and the slots as in the source, and then one column for each *yield of the
+//!   giver's program*. The column's mechanism says how it travels: [`Mechanism::Signed`] in the clear part of a
+//!   bid, [`Mechanism::Shared`] in the sealed part, and [`Mechanism::Commitment`] in the sealed part with a
+//!   nonce, under one hash in the clear part. The program is certain to release every committed column to
+//!   everyone in its input's stage. So they are opened as the stage starts, a bid that does not match its hash
+//!   is dropped, and from then on they are clear.
+//! - An `Output` sends one column for each *parameter of the recipient's program*.
+//! - An `Abort` is never moved or dropped.
+
+use crate::Mechanism;
+use bulkhead_language::{
+    interface::Interface,
+    ir::{Block, Program, Var},
+};
+use bulkhead_primitives::Digest;
+use serde::{Deserialize, Serialize};
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Options {
+    /// Share everything that can be shared: the baseline against which selection is measured.
+    pub naive: bool,
+    pub network: Network,
+}
+
+/// The links between operators, against which rounds are weighed with bytes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Network {
+    pub round_trip_micros: u32,
+    pub megabits_per_second: u32,
+}
+
+impl Default for Network {
+    fn default() -> Self {
+        Self { round_trip_micros: 2_000, megabits_per_second: 1_000 }
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Compiled {
+    /// [`Compiled::VERSION`] of the compiler that made it.
+    pub version: u32,
+    pub options: Options,
+    /// The interface, the variables of all the programs, and the stages that the committee runs.
+    pub program: Program,
+    /// For each variable.
+    pub mechanisms: Vec<Mechanism>,
+    /// For each scalar of lasting state. One that is not shared is public.
+    pub state: Vec<Mechanism>,
+    /// For each stage, what it or an earlier one defines and a later one uses. One that is not shared is public.
+    pub carried: Vec<Vec<Var>>,
+    /// For each input, what its giver computes from one bid. The parameters are the sender, the slot (for a
+    /// single input, `true`) and the columns of the input's shape; the yields are what is sent. All are scalars.
+    /// The statements are pure, and may include `Parameter` and `Auction`.
+    pub givers: Vec<Block>,
+    /// For each output, what one recipient computes. The parameters are what it is sent, and the yields are
+    /// the columns of the output's shape. The statements are as for `givers`. A public output has none.
+    pub recipients: Vec<Block>,
+}
+
+impl Compiled {
+    /// Rises whenever one compiled program would come to be run differently.
+    pub const VERSION: u32 = 1;
+
+    /// The program's name. Nodes that agree on it agree on every message that the program makes them send.
+    pub fn hash(&self) -> Digest {
+        Digest::of("bulkhead program", self)
+    }
+
+    pub fn interface(&self) -> &Interface {
+        &self.program.interface
+    }
+
+    pub fn mechanism(&self, var: Var) -> Mechanism {
+        self.mechanisms[var.index()]
+    }
+}
