@@ -1,0 +1,98 @@
+//! The link between a bidder and one operator's gateway.
+//!
+//! Every request may be repeated, and every reply says what it answers. A bidder believes a fact when
+//! enough operators agree that one is honest, and receipts and results by their signatures.
+
+use crate::{
+    genesis::Genesis,
+    motion::{Program, Schedule},
+    receipt::Receipt,
+    results::Excerpt,
+    sheet::{Refusal, Sheet, SheetId},
+};
+use bulkhead_primitives::{AuctionId, DeploymentId, Epoch, Party, Shard, Window};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Request {
+    /// The first message on a link: which deployment it is for. The link's key says which party.
+    Hello {
+        deployment: String,
+    },
+    /// Which windows are open, and when they close.
+    Calendar,
+    PadKeys {
+        epoch: Epoch,
+    },
+    Auctions {
+        round: u64,
+        which: Interest,
+    },
+    Submit(Vec<Sheet>),
+    /// The party's own sheets that the operator holds, for a bidder that has lost its disk.
+    MySheets {
+        shard: Shard,
+    },
+    /// Answered once the window is published, with every auction in which the party has a bid in the agreed
+    /// set, is a parameter or gets an output, and with these besides.
+    Watch {
+        shard: Shard,
+        also: Interest,
+    },
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Interest {
+    All,
+    /// The auctions that have the party among their parameters.
+    NamingMe,
+    /// Rising.
+    These(Vec<AuctionId>),
+}
+
+/// Holds pad keys, so it cannot be printed.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reply {
+    Welcome(Box<Welcome>),
+    /// To `Hello`: the operator knows no such deployment, or no party with this key in it.
+    Unknown,
+    Calendar(Calendar),
+    /// The operator's part of the party's pad keys, encoded.
+    PadKeys {
+        epoch: Epoch,
+        keys: Bytes,
+    },
+    Auctions {
+        round: u64,
+        which: Interest,
+        epoch: Epoch,
+        auctions: Vec<(AuctionId, Vec<u64>)>,
+    },
+    Receipt(Box<Receipt>),
+    Refused {
+        sheets: Vec<SheetId>,
+        reason: Refusal,
+    },
+    MySheets {
+        shard: Shard,
+        sheets: Vec<Sheet>,
+    },
+    Results(Box<Excerpt>),
+}
+
+/// What never changes about a party's place in a deployment.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Welcome {
+    pub genesis: Genesis,
+    pub deployment: DeploymentId,
+    pub program: Program,
+    pub party: Party,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Calendar {
+    /// The earliest window that is not agreed.
+    pub open: Window,
+    pub schedule: Schedule,
+}

@@ -1,0 +1,62 @@
+//! The link between a control node and one of its own workers, who trust each other.
+//!
+//! The feed is ordered. If the link breaks, it starts again with [`Feed::Start`].
+
+use crate::{
+    ledger::{Entry, Snapshot},
+    results::{Cleared, Publication},
+};
+use bulkhead_primitives::{Certificate, DeploymentId, Digest, Epoch, OperatorId, Window};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+/// From the control node. Holds seeds, so it cannot be printed.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Feed {
+    Start {
+        me: OperatorId,
+        ledger: Box<Snapshot>,
+    },
+    /// The next entry that the control node's ledger accepted.
+    Entry(Entry),
+    /// This operator's seeds of an epoch, encoded.
+    Seeds {
+        epoch: Epoch,
+        seeds: Bytes,
+    },
+    Erase {
+        epoch: Epoch,
+    },
+    /// Where an operator, this one included, serves the shards of a deployment: an address for each.
+    Routes {
+        operator: OperatorId,
+        deployment: DeploymentId,
+        workers: Vec<String>,
+    },
+    /// Serve this shard of each window. It is `fresh` if no process of this operator can have served it yet.
+    Assign {
+        deployment: DeploymentId,
+        index: u16,
+        fresh: bool,
+    },
+    Release {
+        deployment: DeploymentId,
+        index: u16,
+    },
+    Close(Window),
+    /// For a shard that this worker serves. Windows are published in order.
+    Published(Box<Publication>),
+}
+
+/// From the worker.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum Report {
+    /// The first message on a link. `process` is new each time that the worker starts.
+    Hello { address: String, process: Digest },
+    /// For the log. Sent again until it shows in the feed.
+    Submit(Entry),
+    /// Sent again until the window is published.
+    Cleared(Certificate<Cleared>),
+    /// Asks for [`Feed::Published`] from this window on, for a worker that is catching up.
+    WantPublished { from: Window, index: u16 },
+}

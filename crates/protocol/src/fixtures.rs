@@ -1,0 +1,97 @@
+//! A cluster of seven with known keys and one deployed program, for tests.
+
+use crate::{
+    form::{Form, Giver, InputForm},
+    genesis::Genesis,
+    incarnation::{Incarnation, Scope},
+    ledger::{Entry, Ledger},
+    motion::{Bidder, Change, Motion, Program, Schedule},
+    seal::{Extent, HeldSeal, Hold, Seal},
+    sheet::{Bid, Header, Sheet},
+};
+use bulkhead_primitives::{Certificate, Digest, OperatorId, Party, SecretKey, Shard, Signed, Statement};
+use bytes::Bytes;
+
+pub const BIDDERS: u32 = 4;
+pub const AUCTIONS: u32 = 4;
+/// Room for 20 sheets of one bid.
+pub const QUOTA_BYTES: u64 = 20 * 276;
+
+pub fn operator_key(operator: OperatorId) -> SecretKey {
+    SecretKey::from_seed(&[operator.0; 32])
+}
+
+pub fn bidder_key(party: Party) -> SecretKey {
+    SecretKey::from_seed(&Digest::of("bidder", &party).0)
+}
+
+pub fn party(number: u32) -> Party {
+    Party { number, role: 0 }
+}
+
+/// A ledger with deployment 0, its bidders, and the auctions of round 0.
+pub fn ledger(shards: u16) -> Ledger {
+    let keys = (0..7).map(|operator| operator_key(OperatorId(operator)).public().clone()).collect();
+    let mut ledger =
+        Ledger::new(Genesis { keys, nonces: Vec::new(), seeds: Vec::new() }).expect("seven keys");
+    let offers =
+        InputForm { stage: 0, givers: vec![Giver::Role(0)], slots: 256, clear_bytes: 0, sealed_bytes: 4 };
+    let terms = InputForm { givers: vec![Giver::Parameter(0)], slots: 1, ..offers.clone() };
+    let program = Box::new(Program {
+        name: "fixture".into(),
+        source: String::new(),
+        options: Bytes::new(),
+        hash: Digest::ZERO,
+        form: Form { stages: 1, parameters: 1, inputs: vec![offers, terms] },
+        shards,
+        streams: 1,
+        block_words: 8,
+    });
+    let bidder = |party| Bidder { party, key: bidder_key(party).public().clone(), quota_bytes: QUOTA_BYTES };
+    let parameters = vec![vec![party(0).to_word()]; AUCTIONS as usize];
+    for change in [
+        Change::Deploy { program, schedule: Schedule::BY_HAND },
+        Change::Admit { deployment: 0, bidders: (0..BIDDERS).map(party).map(bidder).collect() },
+        Change::List { deployment: 0, round: 0, first: 0, parameters },
+    ] {
+        ledger.apply(&motion(&ledger, change)).expect("a valid motion");
+    }
+    ledger
+}
+
+pub fn sign<T: Statement>(ledger: &Ledger, signer: OperatorId, statement: T) -> Signed<T> {
+    Signed::new(statement, ledger.roster(), signer, &operator_key(signer))
+}
+
+pub fn motion(ledger: &Ledger, change: Change) -> Entry {
+    let (motion, committee) = (Motion { serial: 0, change }, ledger.roster().committee());
+    let votes: Vec<_> = committee.operators().map(|signer| sign(ledger, signer, motion.clone())).collect();
+    Entry::Motion(Certificate::gather(&motion, &votes, committee).expect("everybody voted"))
+}
+
+/// The announcement of an operator's next life in a shard.
+pub fn restart(ledger: &Ledger, shard: Shard, operator: OperatorId) -> Entry {
+    let scope = Scope::of(shard);
+    let life = ledger.life(scope, operator) + 1;
+    Entry::Incarnation(sign(ledger, operator, Incarnation { scope, life, nonce: [0; 16] }))
+}
+
+/// A seal on an empty book, held by the first four others.
+pub fn held_seal(ledger: &Ledger, shard: Shard, signer: OperatorId) -> HeldSeal {
+    let life = |operator| ledger.life(Scope::of(shard), operator);
+    let seal = Seal { shard, life: life(signer), book: Extent::of(&[]) };
+    let hold = |holder| sign(ledger, holder, Hold { author: signer, seal, life: life(holder) });
+    let holds = ledger.roster().committee().peers(signer).take(4).map(hold).collect();
+    HeldSeal { seal: sign(ledger, signer, seal), holds }
+}
+
+/// One offer, in the shard's first auction.
+pub fn header(shard: Shard, party: Party, version: u64) -> Header {
+    let bids = vec![Bid { auction: shard.index.into(), input: 0, slot: 0, version, withdrawn: false }];
+    Header { program: Digest::ZERO, epoch: 0, shard, party, salt: [0; 16], bids, clear: Bytes::new() }
+}
+
+pub fn sheet(ledger: &Ledger, header: Header) -> Sheet {
+    let key = bidder_key(header.party);
+    Sheet::sign(header, Bytes::from_static(b"bits"), ledger.roster().genesis(), &key)
+}

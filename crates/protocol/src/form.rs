@@ -1,0 +1,40 @@
+//! The shape of a program's inputs: all that it takes to check a sheet without knowing the program.
+
+use bulkhead_primitives::Party;
+use serde::{Deserialize, Serialize};
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Form {
+    pub stages: u8,
+    /// How many words an auction's parameters take.
+    pub parameters: usize,
+    pub inputs: Vec<InputForm>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InputForm {
+    pub stage: u8,
+    /// A party may give this input if it is any of these.
+    pub givers: Vec<Giver>,
+    /// 1 for an input that comes once, up to 256.
+    pub slots: u16,
+    pub clear_bytes: usize,
+    pub sealed_bytes: usize,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Giver {
+    /// Any member of this role.
+    Role(u8),
+    /// The party in this word of the auction's parameters.
+    Parameter(usize),
+}
+
+impl InputForm {
+    pub fn may_come_from(&self, party: Party, parameters: &[u64]) -> bool {
+        self.givers.iter().any(|giver| match *giver {
+            Giver::Role(role) => party.role == role,
+            Giver::Parameter(word) => parameters.get(word) == Some(&party.to_word()),
+        })
+    }
+}

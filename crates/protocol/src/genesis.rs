@@ -1,0 +1,75 @@
+//! How a cluster is founded, and how its seeds are renewed.
+
+use bulkhead_primitives::{Digest, Epoch, OperatorId, PublicKey, Roster, Signature, Statement};
+use serde::{Deserialize, Serialize};
+
+/// The file that every operator and bidder starts from. Its keys are the root of all trust.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Cluster {
+    pub operators: Vec<Contact>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Contact {
+    pub key: PublicKey,
+    /// Where its control node listens, as `host:port`.
+    pub control: String,
+    /// Some of its workers. A bidder needs only one of them.
+    pub gateways: Vec<String>,
+}
+
+impl Cluster {
+    pub fn keys(&self) -> Vec<PublicKey> {
+        self.operators.iter().map(|contact| contact.key.clone()).collect()
+    }
+}
+
+/// What the first ceremony agreed on. Its hash names the cluster in everything that is signed later.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Genesis {
+    pub keys: Vec<PublicKey>,
+    /// One from each operator. An operator that still remembers its own has never been restarted.
+    pub nonces: Vec<Digest>,
+    /// The commitments to the seeds of epoch 0.
+    pub seeds: Vec<Digest>,
+}
+
+impl Genesis {
+    pub fn id(&self) -> Digest {
+        Digest::of("genesis", self)
+    }
+
+    pub fn roster(&self) -> Option<Roster> {
+        Roster::new(self.id(), self.keys.clone())
+    }
+}
+
+/// The commitments to one epoch's seeds.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NewEpoch {
+    pub epoch: Epoch,
+    pub seeds: Vec<Digest>,
+}
+
+impl Statement for NewEpoch {
+    const DOMAIN: &'static str = "new epoch";
+}
+
+/// A statement under the signature of every operator, in their order.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unanimous<T> {
+    pub statement: T,
+    pub signatures: Vec<Signature>,
+}
+
+impl<T: Statement> Unanimous<T> {
+    #[must_use]
+    pub fn verify(&self, roster: &Roster) -> bool {
+        let digest = self.statement.digest(roster.genesis());
+        let holds = |(signer, signature): (OperatorId, _)| roster.verify(signer, &digest, signature);
+        self.signatures.len() == roster.committee().size()
+            && roster.committee().operators().zip(&self.signatures).all(holds)
+    }
+}

@@ -1,0 +1,225 @@
+//! One deployed program: its bidders, its auctions, and how far its windows have come.
+
+use super::{Rejection, require};
+use crate::{
+    motion::{Bidder, Program, Schedule},
+    seal::Seal,
+};
+use bulkhead_primitives::{
+    AuctionId, DeploymentId, Epoch, OperatorId, Party, PublicKey, Shard, Signed, Time, Window,
+};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// The next round takes bids while this one closes, so nobody waits for the log in between.
+pub const OPEN_ROUNDS: u64 = 2;
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Deployment {
+    pub id: DeploymentId,
+    pub program: Program,
+    pub schedule: Schedule,
+    admissions: BTreeMap<Party, Admission>,
+    parties: BTreeMap<[u8; 32], Party>,
+    listings: BTreeMap<u64, Vec<Vec<u64>>>,
+    seals: BTreeMap<Shard, Vec<Signed<Seal>>>,
+    /// The epoch of the rounds from each of these on.
+    epochs: BTreeMap<u64, Epoch>,
+    first_remembered: Window,
+    first_open: Window,
+    first_future_round: u64,
+    retired: bool,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Admission {
+    pub key: PublicKey,
+    pub quota_bytes: u64,
+    /// Set once the party is revoked: the first round in which its sheets are invalid.
+    pub until_round: Option<u64>,
+}
+
+/// How far a window has come.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Stand {
+    /// Its epoch is not fixed, so it takes no bids.
+    Future,
+    Open,
+    /// The log has fixed its inputs in every shard, and those of every window before it. Only now may
+    /// anything be computed on them.
+    Agreed,
+    /// Agreed, and dropped from this copy of the ledger.
+    Forgotten,
+}
+
+impl Deployment {
+    pub(super) fn new(id: DeploymentId, program: Program, schedule: Schedule, epoch: Epoch) -> Self {
+        Self {
+            id,
+            program,
+            schedule,
+            admissions: BTreeMap::new(),
+            parties: BTreeMap::new(),
+            listings: BTreeMap::new(),
+            seals: BTreeMap::new(),
+            epochs: BTreeMap::from([(0, epoch)]),
+            first_remembered: Window::first(id),
+            first_open: Window::first(id),
+            first_future_round: OPEN_ROUNDS,
+            retired: false,
+        }
+    }
+
+    pub fn stand(&self, window: Window) -> Stand {
+        if window < self.first_remembered {
+            Stand::Forgotten
+        } else if window < self.first_open {
+            Stand::Agreed
+        } else if window.round < self.first_future_round {
+            Stand::Open
+        } else {
+            Stand::Future
+        }
+    }
+
+    /// The earliest window that is not agreed.
+    pub fn first_open(&self) -> Window {
+        self.first_open
+    }
+
+    pub fn first_future_round(&self) -> u64 {
+        self.first_future_round
+    }
+
+    /// Every window that is agreed or open, in order.
+    pub fn windows(&self) -> impl Iterator<Item = Window> {
+        std::iter::successors(Some(self.first_remembered), |window| Some(self.after(*window)))
+            .take_while(|window| window.round < self.first_future_round)
+    }
+
+    pub fn after(&self, window: Window) -> Window {
+        window.next(self.program.form.stages)
+    }
+
+    pub fn close_of(&self, window: Window) -> Time {
+        self.schedule.close_of(window, self.program.form.stages)
+    }
+
+    /// Final for any round that is not in the future.
+    pub fn epoch_of(&self, round: u64) -> Epoch {
+        self.epochs.range(..=round).next_back().map_or(0, |(_, epoch)| *epoch)
+    }
+
+    pub fn is_retired(&self) -> bool {
+        self.retired
+    }
+
+    pub fn admission(&self, party: Party) -> Option<&Admission> {
+        self.admissions.get(&party)
+    }
+
+    pub fn party_with_key(&self, key: &PublicKey) -> Option<Party> {
+        self.parties.get(&key.to_bytes()).copied()
+    }
+
+    /// Each auction's parameters. The list only grows, and stops with the round's first seal.
+    pub fn auctions(&self, round: u64) -> &[Vec<u64>] {
+        self.listings.get(&round).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn seals(&self, shard: Shard) -> &[Signed<Seal>] {
+        self.seals.get(&shard).map_or(&[], Vec::as_slice)
+    }
+
+    pub(super) fn allows_admitting(&self, bidders: &[Bidder]) -> Result<(), Rejection> {
+        let (mut parties, mut keys) = (BTreeSet::new(), BTreeSet::new());
+        for Bidder { party, key, .. } in bidders {
+            require(party.number <= Party::MAX_NUMBER, "a party's number is too large")?;
+            require(
+                self.admission(*party).is_none() && parties.insert(party),
+                "a party is admitted already",
+            )?;
+            require(
+                self.party_with_key(key).is_none() && keys.insert(key),
+                "a key belongs to another party",
+            )?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn admit(&mut self, bidders: &[Bidder]) {
+        for Bidder { party, key, quota_bytes } in bidders.iter().cloned() {
+            self.parties.insert(key.to_bytes(), party);
+            self.admissions.insert(party, Admission { key, quota_bytes, until_round: None });
+        }
+    }
+
+    pub(super) fn revoke(&mut self, party: Party) {
+        if let Some(admission) = self.admissions.get_mut(&party) {
+            admission.until_round.get_or_insert(self.first_future_round);
+        }
+    }
+
+    pub(super) fn allows_listing(
+        &self,
+        round: u64,
+        first: AuctionId,
+        parameters: &[Vec<u64>],
+    ) -> Result<(), Rejection> {
+        let start = Window { deployment: self.id, round, stage: 0 };
+        let next_seal = self.seals.range(start.shard(0)..).next();
+        let is_sealed = next_seal.is_some_and(|(shard, _)| shard.window.round == round);
+        require(start >= self.first_open && !is_sealed, "the round has closed")?;
+        let fit = |words: &Vec<u64>| words.len() == self.program.form.parameters;
+        require(parameters.iter().all(fit), "an auction has the wrong number of parameters")?;
+        match self.auctions(round).len().cmp(&(first as usize)) {
+            std::cmp::Ordering::Less => Err(Rejection::OutOfTurn),
+            std::cmp::Ordering::Equal => Ok(()),
+            std::cmp::Ordering::Greater => Err(Rejection::Invalid("those auctions are listed already")),
+        }
+    }
+
+    pub(super) fn list(&mut self, round: u64, parameters: &[Vec<u64>]) {
+        self.listings.entry(round).or_default().extend_from_slice(parameters);
+    }
+
+    pub(super) fn retire(&mut self) {
+        self.retired = true;
+    }
+
+    pub(super) fn allows_seal(
+        &self,
+        shard: Shard,
+        signer: OperatorId,
+        quorum: usize,
+    ) -> Result<(), Rejection> {
+        let exists = shard.window.stage < self.program.form.stages && shard.index < self.program.shards;
+        require(exists, "there is no such shard")?;
+        let seals = self.seals(shard);
+        match self.stand(shard.window) {
+            Stand::Future => Err(Rejection::OutOfTurn),
+            Stand::Open if seals.len() < quorum && seals.iter().all(|seal| seal.signer != signer) => Ok(()),
+            _ => Err(Rejection::Repeated),
+        }
+    }
+
+    pub(super) fn add_seal(&mut self, seal: Signed<Seal>, quorum: usize, epoch: Epoch) {
+        self.seals.entry(seal.statement.shard).or_default().push(seal);
+        while (0..self.program.shards).all(|index| self.seals(self.first_open.shard(index)).len() == quorum) {
+            self.first_open = self.after(self.first_open);
+        }
+        let horizon = self.first_open.round + OPEN_ROUNDS;
+        if horizon > self.first_future_round && !self.retired {
+            if epoch != self.epoch_of(self.first_future_round) {
+                self.epochs.insert(self.first_future_round, epoch);
+            }
+            self.first_future_round = horizon;
+        }
+    }
+
+    pub(super) fn forget_before(&mut self, window: Window) {
+        self.first_remembered = window.clamp(self.first_remembered, self.first_open);
+        self.seals = self.seals.split_off(&self.first_remembered.shard(0));
+        self.listings = self.listings.split_off(&self.first_remembered.round);
+    }
+}

@@ -1,0 +1,291 @@
+//! What the log's entries add up to.
+//!
+//! The log orders whatever it is given. The ledger decides what that means, as a pure function of the
+//! entries so far, and an entry that it rejects has no effect. Every control node, worker and auditor keeps
+//! one, and all agree.
+
+mod deployment;
+#[cfg(test)]
+mod tests;
+
+pub use deployment::{Admission, Deployment, OPEN_ROUNDS, Stand};
+
+use crate::{
+    genesis::{Genesis, NewEpoch, Unanimous},
+    incarnation::{Incarnation, Life, Scope},
+    motion::{Change, Motion},
+    seal::{HeldSeal, Seal},
+};
+use bulkhead_primitives::{
+    Certificate, DeploymentId, Digest, Epoch, OperatorId, Roster, Shard, Signed, Statement, Window,
+};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Entry {
+    Motion(Certificate<Motion>),
+    Epoch(Unanimous<NewEpoch>),
+    Incarnation(Signed<Incarnation>),
+    Seal(HeldSeal),
+}
+
+/// Why an entry has no effect.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum Rejection {
+    #[error("it lacks the signatures that it needs")]
+    Unsigned,
+    #[error("it has already happened")]
+    Repeated,
+    #[error("it is out of turn")]
+    OutOfTurn,
+    #[error("it was signed in a life that has ended")]
+    Superseded,
+    #[error("there is no such deployment")]
+    UnknownDeployment,
+    #[error("{0}")]
+    Invalid(&'static str),
+}
+
+#[derive(Debug, Clone)]
+pub struct Ledger {
+    roster: Roster,
+    state: Snapshot,
+}
+
+/// A ledger, ready to be sent or stored.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Snapshot {
+    genesis: Genesis,
+    /// The commitments to the seeds of each epoch.
+    epochs: Vec<Vec<Digest>>,
+    deployments: Vec<Deployment>,
+    enacted: BTreeSet<Digest>,
+    incarnations: BTreeMap<(Scope, OperatorId), Signed<Incarnation>>,
+    named: BTreeSet<OperatorId>,
+}
+
+impl Ledger {
+    /// `None` unless the genesis has 4 or 7 different keys.
+    pub fn new(genesis: Genesis) -> Option<Self> {
+        Self::restore(Snapshot {
+            epochs: vec![genesis.seeds.clone()],
+            genesis,
+            deployments: Vec::new(),
+            enacted: BTreeSet::new(),
+            incarnations: BTreeMap::new(),
+            named: BTreeSet::new(),
+        })
+    }
+
+    pub fn restore(state: Snapshot) -> Option<Self> {
+        Some(Self { roster: state.genesis.roster()?, state })
+    }
+
+    pub fn snapshot(&self) -> &Snapshot {
+        &self.state
+    }
+
+    pub fn genesis(&self) -> &Genesis {
+        &self.state.genesis
+    }
+
+    pub fn roster(&self) -> &Roster {
+        &self.roster
+    }
+
+    /// The epoch that the next round to open will have.
+    pub fn epoch(&self) -> Epoch {
+        self.state.epochs.len() as Epoch - 1
+    }
+
+    pub fn seed_commitments(&self, epoch: Epoch) -> Option<&[Digest]> {
+        self.state.epochs.get(epoch as usize).map(Vec::as_slice)
+    }
+
+    pub fn deployments(&self) -> &[Deployment] {
+        &self.state.deployments
+    }
+
+    pub fn deployment(&self, id: DeploymentId) -> Option<&Deployment> {
+        self.state.deployments.get(id as usize)
+    }
+
+    pub fn deployment_named(&self, name: &str) -> Option<&Deployment> {
+        self.state.deployments.iter().find(|deployment| deployment.program.name == name)
+    }
+
+    pub fn is_enacted(&self, motion: &Motion) -> bool {
+        self.state.enacted.contains(&motion.digest(self.roster.genesis()))
+    }
+
+    /// The operators against whom the log holds evidence.
+    pub fn named(&self) -> &BTreeSet<OperatorId> {
+        &self.state.named
+    }
+
+    /// `None` in an operator's first life.
+    pub fn incarnation(&self, scope: Scope, operator: OperatorId) -> Option<&Signed<Incarnation>> {
+        self.state.incarnations.get(&(scope, operator))
+    }
+
+    pub fn life(&self, scope: Scope, operator: OperatorId) -> Life {
+        self.incarnation(scope, operator).map_or(0, |incarnation| incarnation.statement.life)
+    }
+
+    /// The seals that stand for a shard, in the order of the log: at most a quorum.
+    pub fn seals(&self, shard: Shard) -> &[Signed<Seal>] {
+        self.deployment(shard.window.deployment).map_or(&[], |deployment| deployment.seals(shard))
+    }
+
+    /// Takes the next entry of the log.
+    pub fn apply(&mut self, entry: &Entry) -> Result<(), Rejection> {
+        self.allows(entry)?;
+        if !self.is_signed(entry) {
+            return Err(Rejection::Unsigned);
+        }
+        self.enact(entry);
+        Ok(())
+    }
+
+    /// Takes an entry whose signatures this operator has already checked.
+    pub fn replay(&mut self, entry: &Entry) -> Result<(), Rejection> {
+        self.allows(entry)?;
+        self.enact(entry);
+        Ok(())
+    }
+
+    /// Drops what is known of the agreed windows before this one. It changes the fate of no later entry, so
+    /// each node does it in its own time.
+    pub fn forget_before(&mut self, window: Window) {
+        if let Some(deployment) = self.state.deployments.get_mut(window.deployment as usize) {
+            deployment.forget_before(window);
+        }
+    }
+
+    #[must_use]
+    pub fn is_signed(&self, entry: &Entry) -> bool {
+        match entry {
+            Entry::Motion(certificate) => certificate.verify(&self.roster),
+            Entry::Epoch(epoch) => epoch.verify(&self.roster),
+            Entry::Incarnation(incarnation) => incarnation.verify(&self.roster),
+            Entry::Seal(HeldSeal { seal, holds }) => {
+                seal.verify(&self.roster) && holds.iter().all(|hold| hold.verify(&self.roster))
+            }
+        }
+    }
+
+    /// Whether the entry would take effect now, if its signatures hold.
+    pub fn allows(&self, entry: &Entry) -> Result<(), Rejection> {
+        match entry {
+            Entry::Motion(certificate) => self.allows_motion(&certificate.statement),
+            Entry::Epoch(Unanimous { statement, .. }) => is_next(statement.epoch, self.epoch()),
+            Entry::Incarnation(Signed { statement, signer, .. }) => {
+                if let Scope::Shard { deployment, index } = statement.scope {
+                    require(index < self.known(deployment)?.program.shards, "there is no such shard")?;
+                }
+                is_next(statement.life, self.life(statement.scope, *signer))
+            }
+            Entry::Seal(held) => self.allows_seal(held),
+        }
+    }
+
+    pub fn allows_motion(&self, motion: &Motion) -> Result<(), Rejection> {
+        if self.is_enacted(motion) {
+            return Err(Rejection::Repeated);
+        }
+        match &motion.change {
+            Change::Deploy { program, .. } => {
+                require(
+                    self.deployment_named(&program.name).is_none(),
+                    "a deployment has that name already",
+                )?;
+                let sizes = [program.shards.into(), program.streams.into(), program.block_words];
+                require(!sizes.contains(&0) && program.form.stages > 0, "one of the program's sizes is zero")
+            }
+            Change::Admit { deployment, bidders } => self.known(*deployment)?.allows_admitting(bidders),
+            Change::Revoke { deployment, party } => {
+                require(self.known(*deployment)?.admission(*party).is_some(), "the party is not admitted")
+            }
+            Change::List { deployment, round, first, parameters } => {
+                self.known(*deployment)?.allows_listing(*round, *first, parameters)
+            }
+            Change::Reschedule { deployment, .. } | Change::Retire { deployment } => {
+                self.known(*deployment).map(drop)
+            }
+        }
+    }
+
+    fn allows_seal(&self, HeldSeal { seal, holds }: &HeldSeal) -> Result<(), Rejection> {
+        let Seal { shard, life, .. } = seal.statement;
+        let quorum = self.roster.committee().quorum();
+        self.known(shard.window.deployment)?.allows_seal(shard, seal.signer, quorum)?;
+
+        let is_quorum = holds.len() + 1 == quorum
+            && holds.is_sorted_by(|earlier, later| earlier.signer < later.signer)
+            && holds.iter().all(|hold| hold.signer != seal.signer)
+            && holds
+                .iter()
+                .all(|hold| (hold.statement.author, hold.statement.seal) == (seal.signer, seal.statement));
+        if !is_quorum {
+            return Err(Rejection::Unsigned);
+        }
+        // An operator that has restarted since it signed may no longer have what it signed for.
+        let mut lives =
+            holds.iter().map(|hold| (hold.signer, hold.statement.life)).chain([(seal.signer, life)]);
+        match lives.all(|(signer, life)| life == self.life(Scope::of(shard), signer)) {
+            true => Ok(()),
+            false => Err(Rejection::Superseded),
+        }
+    }
+
+    fn known(&self, id: DeploymentId) -> Result<&Deployment, Rejection> {
+        self.deployment(id).ok_or(Rejection::UnknownDeployment)
+    }
+
+    fn enact(&mut self, entry: &Entry) {
+        let (epoch, state) = (self.epoch(), &mut self.state);
+        match entry {
+            Entry::Motion(Certificate { statement: motion, .. }) => {
+                state.enacted.insert(motion.digest(self.roster.genesis()));
+                enact_change(&mut state.deployments, &motion.change, epoch);
+            }
+            Entry::Epoch(new) => state.epochs.push(new.statement.seeds.clone()),
+            Entry::Incarnation(new) => {
+                state.incarnations.insert((new.statement.scope, new.signer), new.clone());
+            }
+            Entry::Seal(HeldSeal { seal, .. }) => {
+                let deployment = &mut state.deployments[seal.statement.shard.window.deployment as usize];
+                deployment.add_seal(seal.clone(), self.roster.committee().quorum(), epoch);
+            }
+        }
+    }
+}
+
+fn enact_change(deployments: &mut Vec<Deployment>, change: &Change, epoch: Epoch) {
+    match change {
+        Change::Deploy { program, schedule } => {
+            let id = deployments.len() as DeploymentId;
+            deployments.push(Deployment::new(id, (**program).clone(), *schedule, epoch));
+        }
+        Change::Admit { deployment, bidders } => deployments[*deployment as usize].admit(bidders),
+        Change::Revoke { deployment, party } => deployments[*deployment as usize].revoke(*party),
+        Change::List { deployment, round, parameters, .. } => {
+            deployments[*deployment as usize].list(*round, parameters);
+        }
+        Change::Reschedule { deployment, schedule } => deployments[*deployment as usize].schedule = *schedule,
+        Change::Retire { deployment } => deployments[*deployment as usize].retire(),
+    }
+}
+
+fn is_next(number: u32, current: u32) -> Result<(), Rejection> {
+    match number.checked_sub(current) {
+        Some(1) => Ok(()),
+        Some(0) | None => Err(Rejection::Repeated),
+        Some(_) => Err(Rejection::OutOfTurn),
+    }
+}
+
+fn require(condition: bool, otherwise: &'static str) -> Result<(), Rejection> {
+    if condition { Ok(()) } else { Err(Rejection::Invalid(otherwise)) }
+}

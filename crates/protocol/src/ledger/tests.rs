@@ -1,0 +1,121 @@
+use super::*;
+use crate::{
+    fixtures::*,
+    receipt::{Basis, Promise, Receipt, Tally},
+    sheet::{Header, Refusal},
+};
+
+const FIRST: Window = Window { deployment: 0, round: 0, stage: 0 };
+
+fn seal(ledger: &mut Ledger, shard: Shard, signers: std::ops::Range<u8>) {
+    for signer in signers {
+        ledger.apply(&Entry::Seal(held_seal(ledger, shard, OperatorId(signer)))).unwrap();
+    }
+}
+
+fn stand(ledger: &Ledger, round: u64) -> Stand {
+    ledger.deployments()[0].stand(Window { round, ..FIRST })
+}
+
+#[test]
+fn a_window_is_agreed_only_with_five_seals_in_every_shard() {
+    let mut ledger = ledger(2);
+    seal(&mut ledger, FIRST.shard(0), 0..5);
+    seal(&mut ledger, FIRST.shard(1), 2..6);
+    assert_eq!((stand(&ledger, 0), stand(&ledger, 2)), (Stand::Open, Stand::Future));
+    for (index, signer) in [(0, 6), (1, 2)] {
+        let extra = Entry::Seal(held_seal(&ledger, FIRST.shard(index), OperatorId(signer)));
+        assert_eq!(ledger.apply(&extra), Err(Rejection::Repeated));
+    }
+    seal(&mut ledger, FIRST.shard(1), 6..7);
+    assert_eq!((stand(&ledger, 0), stand(&ledger, 2)), (Stand::Agreed, Stand::Open));
+}
+
+#[test]
+fn a_seal_needs_four_other_holders_of_the_same_book() {
+    let mut ledger = ledger(1);
+    let spoilers: [fn(&mut HeldSeal); 5] = [
+        |held| held.holds.truncate(3),
+        |held| held.holds[1] = held.holds[0].clone(),
+        |held| held.holds[0].signer = held.seal.signer,
+        |held| held.holds[2].signature.0[0] ^= 1,
+        |held| held.seal.statement.book.sheets += 1,
+    ];
+    for spoil in spoilers {
+        let mut held = held_seal(&ledger, FIRST.shard(0), OperatorId(0));
+        spoil(&mut held);
+        assert_eq!(ledger.apply(&Entry::Seal(held)), Err(Rejection::Unsigned));
+    }
+}
+
+#[test]
+fn a_restart_voids_seals_and_holds_that_are_not_yet_in_the_log() {
+    for restarted in [0, 3] {
+        let mut ledger = ledger(1);
+        let held = Entry::Seal(held_seal(&ledger, FIRST.shard(0), OperatorId(0)));
+        ledger.apply(&restart(&ledger, FIRST.shard(0), OperatorId(restarted))).unwrap();
+        assert_eq!(ledger.apply(&held), Err(Rejection::Superseded));
+    }
+}
+
+#[test]
+fn the_first_seal_ends_the_listing_whether_or_not_the_round_is_remembered() {
+    let mut ledger = ledger(1);
+    let list = |first| Change::List { deployment: 0, round: 0, first, parameters: vec![vec![0]] };
+    seal(&mut ledger, FIRST.shard(0), 0..1);
+    assert!(ledger.apply(&motion(&ledger, list(AUCTIONS))).is_err());
+    seal(&mut ledger, FIRST.shard(0), 1..5);
+    ledger.forget_before(Window { round: 9, ..FIRST });
+    assert_eq!((stand(&ledger, 0), stand(&ledger, 1)), (Stand::Forgotten, Stand::Open));
+    assert!(ledger.apply(&motion(&ledger, list(0))).is_err());
+}
+
+#[test]
+fn a_new_epoch_starts_with_the_next_round_to_open() {
+    let mut ledger = ledger(1);
+    let statement = NewEpoch { epoch: 1, seeds: Vec::new() };
+    let signatures = (0..7).map(|signer| sign(&ledger, OperatorId(signer), statement.clone()).signature);
+    let signatures = signatures.collect();
+    ledger.apply(&Entry::Epoch(Unanimous { statement, signatures })).unwrap();
+    seal(&mut ledger, FIRST.shard(0), 0..5);
+    assert_eq!([0, 1, 2].map(|round| ledger.deployments()[0].epoch_of(round)), [0, 0, 1]);
+}
+
+#[test]
+fn each_flaw_in_a_sheet_has_its_reason() {
+    let ledger = ledger(2);
+    let refusal = |spoil: fn(&mut Header)| {
+        let mut header = header(FIRST.shard(0), party(1), 1);
+        spoil(&mut header);
+        sheet(&ledger, header).inspect(&ledger).err()
+    };
+    assert_eq!(refusal(|_| ()), None);
+    assert_eq!(refusal(|header| header.shard.window.round = 2), Some(Refusal::NotReady));
+    assert_eq!(refusal(|header| header.party.number = BIDDERS), Some(Refusal::NotAdmitted));
+    assert_eq!(refusal(|header| header.program.0[0] = 1), Some(Refusal::WrongProgram));
+    assert_eq!(refusal(|header| header.epoch = 1), Some(Refusal::WrongEpoch));
+    assert_eq!(refusal(|header| header.bids[0].auction = 1), Some(Refusal::UnknownAuction(1)));
+    assert_eq!(refusal(|header| header.bids[0].withdrawn = true), Some(Refusal::Malformed));
+    assert_eq!(refusal(|header| header.bids.push(header.bids[0])), Some(Refusal::Malformed));
+    let terms = Refusal::MayNotGive { auction: 0, input: 1, slot: 0 };
+    assert_eq!(refusal(|header| header.bids[0].input = 1), Some(terms));
+}
+
+#[test]
+fn a_receipt_from_a_life_that_has_ended_does_not_count() {
+    let (mut ledger, shard, mut tally) = (ledger(1), FIRST.shard(0), Tally::default());
+    let promise = |ledger: &Ledger, signer, life| -> Signed<Promise> {
+        let seen = ledger.incarnation(Scope::of(shard), OperatorId(0)).into_iter().cloned().collect();
+        let signer = (ledger.roster(), OperatorId(signer), &operator_key(OperatorId(signer)));
+        let (_, receipt) =
+            Receipt::issue(vec![((), Digest::ZERO)], shard, Basis::Book { life, seen }, signer).remove(0);
+        assert!(receipt.verify(ledger.roster()));
+        receipt.promise
+    };
+    (0..4).for_each(|signer| tally.add(&promise(&ledger, signer, 0), ledger.roster()));
+    ledger.apply(&restart(&ledger, shard, OperatorId(0))).unwrap();
+    tally.add(&promise(&ledger, 4, 0), ledger.roster());
+    assert!(!tally.is_saved(ledger.roster()) && !tally.counts(OperatorId(0)));
+    tally.add(&promise(&ledger, 0, 1), ledger.roster());
+    assert!(tally.is_saved(ledger.roster()));
+}

@@ -1,0 +1,26 @@
+//! What is signed and sent between processes, and how each thing is checked. No I/O.
+//!
+//! In the order of a bid's life:
+//!
+//! - [`genesis`] founds a cluster, and a [`motion`] deploys a program, admits bidders and lists auctions.
+//! - A bidder sends a [`sheet`] to every operator, and gathers a [`receipt`] from five.
+//! - At the close each operator's [`seal`] goes into the log. The first five fix the agreed set.
+//! - The operators compute the [`results`], and five sign them.
+//!
+//! The [`ledger`] is what the log's entries add up to. [`bidder`], [`admin`] and [`feed`] are the messages
+//! on a worker's link to a bidder, a control node's to its administrator, and a control node's to a worker.
+
+pub mod admin;
+pub mod bidder;
+pub mod feed;
+#[cfg(any(test, feature = "fixtures"))]
+pub mod fixtures;
+pub mod form;
+pub mod genesis;
+pub mod incarnation;
+pub mod ledger;
+pub mod motion;
+pub mod receipt;
+pub mod results;
+pub mod seal;
+pub mod sheet;

@@ -1,0 +1,106 @@
+//! Changes that take the approval of five operators.
+
+use crate::form::Form;
+use bulkhead_primitives::{AuctionId, DeploymentId, Digest, Party, PublicKey, Statement, Time, Window};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+/// The log enacts a motion once. To make the same change twice, give it another serial number.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Motion {
+    pub serial: u64,
+    pub change: Change,
+}
+
+impl Statement for Motion {
+    const DOMAIN: &'static str = "motion";
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Change {
+    /// Takes the next deployment number. The program's name must be new.
+    Deploy {
+        program: Box<Program>,
+        schedule: Schedule,
+    },
+    /// A party keeps its first key for good. A bidder with a new key takes a new number.
+    Admit {
+        deployment: DeploymentId,
+        bidders: Vec<Bidder>,
+    },
+    /// Its sheets get no more receipts, and count for nothing from the first round that is not yet open.
+    Revoke {
+        deployment: DeploymentId,
+        party: Party,
+    },
+    /// Adds auctions, from number `first` on, to a round that no operator has sealed in the log.
+    List {
+        deployment: DeploymentId,
+        round: u64,
+        first: AuctionId,
+        parameters: Vec<Vec<u64>>,
+    },
+    Reschedule {
+        deployment: DeploymentId,
+        schedule: Schedule,
+    },
+    /// The rounds that are open are the last.
+    Retire {
+        deployment: DeploymentId,
+    },
+}
+
+/// A program, and every constant that decides which mask goes on which value.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Program {
+    pub name: String,
+    pub source: String,
+    /// The compiler's options, encoded.
+    pub options: Bytes,
+    /// The hash of the compiled program. A node whose compiler makes another refuses to run it.
+    pub hash: Digest,
+    pub form: Form,
+    /// Auction `k` is in shard `k % shards`.
+    pub shards: u16,
+    /// How many batches of one shard are computed side by side.
+    pub streams: u16,
+    /// How many 64-bit words of triples make a block.
+    pub block_words: u32,
+}
+
+impl Program {
+    pub fn shard_of(&self, auction: AuctionId) -> u16 {
+        (auction % u32::from(self.shards)) as u16
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bidder {
+    pub party: Party,
+    pub key: PublicKey,
+    /// How many bytes of sheets it may send to one shard of one window.
+    pub quota_bytes: u64,
+}
+
+/// Windows close one after another, a period apart.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Schedule {
+    /// The round whose first stage closes at `close`.
+    pub round: u64,
+    pub close: Time,
+    pub period: Duration,
+}
+
+impl Schedule {
+    /// Each operator closes a window when its administrator says so.
+    pub const BY_HAND: Self = Self { round: 0, close: Time::NEVER, period: Duration::ZERO };
+
+    pub fn close_of(&self, window: Window, stages: u8) -> Time {
+        let place = |round: u64, stage: u8| u128::from(round) * u128::from(stages) + u128::from(stage);
+        let (this, anchor) = (place(window.round, window.stage), place(self.round, 0));
+        let periods = this.abs_diff(anchor).try_into().unwrap_or(u32::MAX);
+        let distance = self.period.saturating_mul(periods);
+        if this >= anchor { self.close + distance } else { self.close - distance }
+    }
+}

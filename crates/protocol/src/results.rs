@@ -1,0 +1,108 @@
+//! Results, and the chain that puts them in one order.
+//!
+//! The workers of a shard certify what it [`Cleared`]. The control nodes then certify the window's [`Head`],
+//! which covers every shard and the head before it. A bidder checks one head and a Merkle path to its own
+//! auctions, and never needs anybody else's.
+
+use bulkhead_primitives::{
+    AuctionId, Certificate, Digest, Outcome, Party, Roster, Shard, Statement, Window, merkle,
+};
+use serde::{Deserialize, Serialize};
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AuctionResult {
+    pub auction: AuctionId,
+    pub outcome: Outcome,
+    /// The bidders who provably cheated in this auction, in bidder order.
+    pub named: Vec<Party>,
+}
+
+impl AuctionResult {
+    pub fn digest(&self) -> Digest {
+        Digest::of("auction result", self)
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cleared {
+    pub shard: Shard,
+    /// See [`crate::seal::agreed_set_digest`].
+    pub agreed_set: Digest,
+    /// The Merkle root of the shard's results, in order of auction.
+    pub results: Digest,
+    /// The hash of what the shard hands on to the next window.
+    pub carry: Digest,
+}
+
+impl Statement for Cleared {
+    const DOMAIN: &'static str = "cleared";
+}
+
+impl Cleared {
+    pub fn leaf(&self) -> Digest {
+        Digest::of("shard result", self)
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Head {
+    pub window: Window,
+    /// The [`Head::link`] of the window before, or zero.
+    pub previous: Digest,
+    pub auctions: u32,
+    /// The Merkle root of every shard's [`Cleared::leaf`].
+    pub shards: Digest,
+}
+
+impl Statement for Head {
+    const DOMAIN: &'static str = "head";
+}
+
+impl Head {
+    pub fn link(&self) -> Digest {
+        Digest::of("head link", self)
+    }
+}
+
+/// One shard's place in a certified window.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Publication {
+    pub head: Certificate<Head>,
+    pub cleared: Cleared,
+    pub proof: merkle::Proof,
+}
+
+impl Publication {
+    /// Whether the head covers the shard. The head's own signatures are left to the caller, who checks them
+    /// once for all shards.
+    #[must_use]
+    pub fn is_covered(&self) -> bool {
+        let Shard { window, index } = self.cleared.shard;
+        window == self.head.statement.window
+            && self.proof.root([(index.into(), self.cleared.leaf())]) == Some(self.head.statement.shards)
+    }
+
+    #[must_use]
+    pub fn verify(&self, roster: &Roster) -> bool {
+        self.is_covered() && self.head.verify(roster)
+    }
+}
+
+/// Some of one shard's results.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Excerpt {
+    pub publication: Publication,
+    /// In order of auction.
+    pub results: Vec<AuctionResult>,
+    pub proof: merkle::Proof,
+}
+
+impl Excerpt {
+    /// Whether the head covers these results, in a deployment of so many shards.
+    #[must_use]
+    pub fn is_covered(&self, shards: u16) -> bool {
+        let leaves = self.results.iter().map(|result| (result.auction / u32::from(shards), result.digest()));
+        self.publication.is_covered()
+            && (self.results.is_empty() || self.proof.root(leaves) == Some(self.publication.cleared.results))
+    }
+}

@@ -1,0 +1,62 @@
+//! Seals, and the agreed set.
+//!
+//! Each operator keeps a *book* for each shard: the sheets that it answers for, in the order that it took
+//! them. At the close it signs the book's length and hash. That seal enters the log once five operators hold
+//! every sheet under it, and a shard's agreed set is the union of its first five seals. Five receipts and
+//! five seals share an honest operator, so every saved sheet is in the set.
+
+use crate::{incarnation::Life, sheet::SheetId};
+use bulkhead_primitives::{Digest, OperatorId, Shard, Signed, Statement};
+use serde::{Deserialize, Serialize};
+
+/// The start of a book, named by its content.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Extent {
+    pub sheets: u32,
+    pub hash: Digest,
+}
+
+impl Extent {
+    pub fn of(book: &[SheetId]) -> Self {
+        let bytes: Vec<[u8; 32]> = book.iter().map(|id| id.0).collect();
+        Self { sheets: book.len() as u32, hash: Digest::of_bytes(bytes.as_flattened()) }
+    }
+}
+
+/// "I give no more receipts for this shard, and I hold this book, which has all that I gave."
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seal {
+    pub shard: Shard,
+    pub life: Life,
+    pub book: Extent,
+}
+
+impl Statement for Seal {
+    const DOMAIN: &'static str = "seal";
+}
+
+/// "I have checked every sheet of this book, and have it and them on my disk."
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hold {
+    pub author: OperatorId,
+    pub seal: Seal,
+    /// The holder's own. The log refuses a hold from a life that has ended.
+    pub life: Life,
+}
+
+impl Statement for Hold {
+    const DOMAIN: &'static str = "hold";
+}
+
+/// A seal that is ready for the log.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HeldSeal {
+    pub seal: Signed<Seal>,
+    /// From enough other operators to make a quorum with the seal's signer, in rising order.
+    pub holds: Vec<Signed<Hold>>,
+}
+
+/// Names the agreed set that these seals make, in the order of the log.
+pub fn agreed_set_digest(seals: &[Signed<Seal>]) -> Digest {
+    Digest::of("agreed set", seals)
+}

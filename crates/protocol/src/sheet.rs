@@ -1,0 +1,238 @@
+//! A bid sheet: some of one party's bids for one shard, encrypted and signed.
+//!
+//! The same bytes go to every operator, and each turns them into its own shares. So a bidder cannot deal
+//! inconsistent shares, any one copy is the whole bid, and there is nothing left to withhold after the close.
+
+use crate::ledger::{Admission, Ledger, Stand};
+use bulkhead_primitives::{
+    AuctionId, Digest, Epoch, Party, PublicKey, SecretKey, Shard, Signature, codec, verify_together,
+};
+use bytes::Bytes;
+use rand_core::CryptoRng;
+use serde::{Deserialize, Serialize};
+use std::{ops::Deref, sync::Arc};
+
+/// The most that one sheet may weigh.
+pub const MAX_SHEET_BYTES: u64 = 1 << 20;
+
+/// Everything in a sheet that is public. The pad on the sealed bytes is keyed by its digest.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Header {
+    pub program: Digest,
+    pub epoch: Epoch,
+    pub shard: Shard,
+    pub party: Party,
+    pub salt: [u8; 16],
+    /// Strictly rising in auction, input and slot, then version.
+    pub bids: Vec<Bid>,
+    /// The clear part of each bid that is not a withdrawal, one after another.
+    pub clear: Bytes,
+}
+
+impl Header {
+    pub fn digest(&self, genesis: &Digest) -> Digest {
+        Digest::of("sheet header", &(genesis, self))
+    }
+}
+
+/// Where a bid stands. A higher version replaces a lower one in the same place.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Bid {
+    pub auction: AuctionId,
+    pub input: u8,
+    pub slot: u8,
+    pub version: u64,
+    pub withdrawn: bool,
+}
+
+/// A sheet as it arrives. Nothing in it can be believed until it is a [`CheckedSheet`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sheet {
+    pub header: Header,
+    /// The secret part of each bid that is not a withdrawal, one after another, under the party's pad.
+    pub sealed: Bytes,
+    pub signature: Signature,
+}
+
+/// Names a sheet, whatever its signature. It is also what the bidder signs.
+pub type SheetId = Digest;
+
+fn identify(header: &Digest, sealed: &[u8]) -> SheetId {
+    Digest::of("sheet", &(header, sealed))
+}
+
+/// Why a sheet gets no receipt.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    #[error("this operator is not ready for that window yet; send the sheet again")]
+    NotReady,
+    #[error("the window closed before the sheet was saved, and the sheet is not in the agreed set")]
+    Late,
+    #[error("the party is not admitted to this deployment")]
+    NotAdmitted,
+    #[error("the party's admission has been revoked")]
+    Revoked,
+    #[error("the sheet was made for another program")]
+    WrongProgram,
+    #[error("the sheet was sealed with the pad keys of another epoch")]
+    WrongEpoch,
+    #[error("auction {0} is not listed in this shard")]
+    UnknownAuction(AuctionId),
+    #[error("the party may not give input {input} in slot {slot} of auction {auction} at this stage")]
+    MayNotGive { auction: AuctionId, input: u8, slot: u8 },
+    #[error("the sheet is empty or too large, its bids are out of order, or its lengths do not add up")]
+    Malformed,
+    #[error("the sheet is not signed by its party's key")]
+    BadSignature,
+    #[error("the party has used up its quota for this window")]
+    OverQuota,
+}
+
+impl Refusal {
+    /// Whether an honest operator that is behind in the log might say this of a good sheet.
+    pub fn may_pass(self) -> bool {
+        matches!(self, Self::NotReady | Self::NotAdmitted | Self::UnknownAuction(_))
+    }
+}
+
+impl Sheet {
+    pub fn sign(header: Header, sealed: Bytes, genesis: &Digest, key: &SecretKey) -> Self {
+        let signature = key.sign(&identify(&header.digest(genesis), &sealed));
+        Self { header, sealed, signature }
+    }
+
+    pub fn id(&self, genesis: &Digest) -> SheetId {
+        identify(&self.header.digest(genesis), &self.sealed)
+    }
+
+    /// What the sheet counts for against a quota: about the memory that it takes.
+    pub fn weight_bytes(&self) -> u64 {
+        (256 + size_of::<Bid>() * self.header.bids.len() + self.header.clear.len() + self.sealed.len()) as u64
+    }
+
+    /// Checks everything but the signature, which is cheaper to check in company.
+    ///
+    /// A sheet that passes at one point of the log passes at every later one, until its window is forgotten.
+    pub fn inspect(self, ledger: &Ledger) -> Result<InspectedSheet, Refusal> {
+        let key = self.admission(ledger)?.key.clone();
+        let header_digest = self.header.digest(ledger.roster().genesis());
+        let id = identify(&header_digest, &self.sealed);
+        Ok(InspectedSheet { key, facts: Facts { sheet: self, id, header_digest } })
+    }
+
+    fn admission<'a>(&self, ledger: &'a Ledger) -> Result<&'a Admission, Refusal> {
+        let Header { shard: Shard { window, index }, party, bids, .. } = &self.header;
+        let deployment = ledger.deployment(window.deployment).ok_or(Refusal::NotReady)?;
+        let program = &deployment.program;
+        if window.stage >= program.form.stages || *index >= program.shards {
+            return Err(Refusal::Malformed);
+        }
+        match deployment.stand(*window) {
+            Stand::Future => return Err(Refusal::NotReady),
+            Stand::Forgotten => return Err(Refusal::Late),
+            Stand::Open | Stand::Agreed => {}
+        }
+        let admission = deployment.admission(*party).ok_or(Refusal::NotAdmitted)?;
+        if admission.until_round.is_some_and(|until| window.round >= until) {
+            return Err(Refusal::Revoked);
+        }
+        if self.header.program != program.hash {
+            return Err(Refusal::WrongProgram);
+        }
+        if self.header.epoch != deployment.epoch_of(window.round) {
+            return Err(Refusal::WrongEpoch);
+        }
+        let place = |bid: &Bid| (bid.auction, bid.input, bid.slot, bid.version);
+        let in_order = bids.is_sorted_by(|earlier, later| place(earlier) < place(later));
+        if bids.is_empty() || !in_order || self.weight_bytes() > MAX_SHEET_BYTES {
+            return Err(Refusal::Malformed);
+        }
+
+        let auctions = deployment.auctions(window.round);
+        let (mut clear_bytes, mut sealed_bytes) = (0, 0);
+        for &Bid { auction, input, slot, withdrawn, .. } in bids {
+            let parameters = auctions.get(auction as usize).filter(|_| program.shard_of(auction) == *index);
+            let parameters = parameters.ok_or(Refusal::UnknownAuction(auction))?;
+            let form = (program.form.inputs.get(usize::from(input)))
+                .filter(|form| form.stage == window.stage && u16::from(slot) < form.slots)
+                .filter(|form| form.may_come_from(*party, parameters))
+                .ok_or(Refusal::MayNotGive { auction, input, slot })?;
+            if !withdrawn {
+                clear_bytes += form.clear_bytes;
+                sealed_bytes += form.sealed_bytes;
+            }
+        }
+        if (clear_bytes, sealed_bytes) != (self.header.clear.len(), self.sealed.len()) {
+            return Err(Refusal::Malformed);
+        }
+        Ok(admission)
+    }
+}
+
+#[derive(Debug)]
+struct Facts {
+    sheet: Sheet,
+    id: SheetId,
+    header_digest: Digest,
+}
+
+/// A sheet that is good if its signature is.
+#[derive(Debug)]
+pub struct InspectedSheet {
+    key: PublicKey,
+    facts: Facts,
+}
+
+impl InspectedSheet {
+    pub fn id(&self) -> SheetId {
+        self.facts.id
+    }
+
+    pub fn party(&self) -> Party {
+        self.facts.sheet.header.party
+    }
+
+    /// Checks the signatures together. The answers are in the order of the sheets.
+    pub fn verify_all(sheets: Vec<Self>, random: &mut impl CryptoRng) -> Vec<Result<CheckedSheet, Refusal>> {
+        let claims: Vec<_> = sheets.iter().map(|it| (&it.key, it.id(), it.facts.sheet.signature)).collect();
+        let verdicts = verify_together(&claims, random);
+        let judge = |(sheet, holds): (Self, bool)| match holds {
+            true => Ok(CheckedSheet(Arc::new(sheet.facts))),
+            false => Err(Refusal::BadSignature),
+        };
+        sheets.into_iter().zip(verdicts).map(judge).collect()
+    }
+}
+
+/// A sheet that is well formed, allowed, and signed by its party. Cheap to clone.
+#[derive(Debug, Clone)]
+pub struct CheckedSheet(Arc<Facts>);
+
+impl CheckedSheet {
+    /// For a sheet that this operator checked before it wrote it to its own disk.
+    pub fn from_own_disk(sheet: Sheet, genesis: &Digest) -> Self {
+        let header_digest = sheet.header.digest(genesis);
+        let id = identify(&header_digest, &sheet.sealed);
+        Self(Arc::new(Facts { sheet, id, header_digest }))
+    }
+
+    pub fn id(&self) -> SheetId {
+        self.0.id
+    }
+
+    pub fn header_digest(&self) -> &Digest {
+        &self.0.header_digest
+    }
+
+    pub fn encode(&self) -> Bytes {
+        codec::encode(&self.0.sheet)
+    }
+}
+
+impl Deref for CheckedSheet {
+    type Target = Sheet;
+
+    fn deref(&self) -> &Sheet {
+        &self.0.sheet
+    }
+}
