@@ -141,6 +141,14 @@ impl Interface {
         one_party && !input.slots
     }
 
+    /// The one party that may give an input that [`Self::is_single`].
+    pub fn sole_giver(&self, input: &Input, parameters: &[u64]) -> Option<Party> {
+        input.givers.first().filter(|_| self.is_single(input)).map(|giver| match *giver {
+            Giver::Role(role) => Party { role, number: 0 },
+            Giver::Parameter(word) => Party::from_word(parameters.get(word).copied().unwrap_or(0)),
+        })
+    }
+
     /// The equivocator, if any, whom the policy names in an abort.
     pub fn blame(&self, equivocators: impl IntoIterator<Item = Party>, parameters: &[u64]) -> Option<Party> {
         let aborts = |party: &Party| {

@@ -4,11 +4,14 @@
 
 mod diagnostic;
 pub mod interface;
+pub mod interpreter;
 pub mod ir;
+mod json;
 pub mod scalar;
 mod value;
 
 pub use diagnostic::{Diagnostic, File, Mark, Source, Span};
+pub use json::Mismatch;
 pub use value::Value;
 
 /// The standard library, which is written in the language itself.

@@ -1,0 +1,304 @@
+//! The central interpreter: one trusted machine that sees everything. It is what a program means.
+
+use crate::{
+    Value,
+    ir::{Block, Op, Program, Statement, Var},
+};
+use bulkhead_primitives::{AuctionId, Party};
+use serde_json::{Map, Value as Json};
+use std::{cmp::Ordering, collections::BTreeMap};
+
+/// A bid that its party holds at the close.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Bid<'a> {
+    pub input: usize,
+    pub party: Party,
+    pub slot: u8,
+    /// The columns of the input's shape.
+    pub words: &'a [u64],
+}
+
+/// How one stage of one auction ended, with everything that anybody learns.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Verdict {
+    /// Outputs by name. A party that gets none has no entry.
+    Result {
+        public: Map<String, Json>,
+        private: BTreeMap<Party, Map<String, Json>>,
+    },
+    Abort {
+        guilty: Party,
+    },
+}
+
+/// One auction of one round, run stage by stage.
+pub struct Auction<'a> {
+    program: &'a Program,
+    number: AuctionId,
+    parameters: &'a [u64],
+    state: Vec<u64>,
+    values: Vec<Value>,
+    next_stage: usize,
+    guilty: Option<Party>,
+}
+
+impl<'a> Auction<'a> {
+    /// `state` is what the auction of this number left in the round before, if there was one.
+    pub fn new(
+        program: &'a Program,
+        number: AuctionId,
+        parameters: &'a [u64],
+        state: Option<Vec<u64>>,
+    ) -> Self {
+        let state = state.unwrap_or_else(|| program.state.iter().map(|state| state.initial).collect());
+        let values = vec![Value::Word(0); program.variables.len()];
+        Self { program, number, parameters, state, values, next_stage: 0, guilty: None }
+    }
+
+    /// Runs the next stage on the standing bids, in any order, applying the policy for equivocators.
+    /// `random` supplies uniform words.
+    pub fn stage(
+        &mut self,
+        bids: &[Bid],
+        equivocators: &[Party],
+        random: &mut dyn FnMut() -> u64,
+    ) -> Verdict {
+        let program = self.program;
+        let statements = program.stages.get(self.next_stage).map_or(&[][..], Vec::as_slice);
+        self.next_stage += 1;
+        self.guilty = self.guilty.or(program.interface.blame(equivocators.iter().copied(), self.parameters));
+
+        let mut bids: Vec<_> = bids.iter().filter(|bid| !equivocators.contains(&bid.party)).collect();
+        bids.sort_by_key(|bid| (bid.party, bid.slot));
+        let mut run = Run { auction: self, bids, random, public: Map::new(), private: BTreeMap::new() };
+        for statement in statements {
+            if run.auction.guilty.is_none() {
+                run.execute(statement);
+            }
+        }
+        let Run { public, private, .. } = run;
+        self.guilty.map_or(Verdict::Result { public, private }, |guilty| Verdict::Abort { guilty })
+    }
+
+    /// What a variable at the top of a stage that has run holds.
+    pub fn value(&self, var: Var) -> &Value {
+        &self.values[var.index()]
+    }
+
+    /// What to start from in the next round.
+    pub fn into_state(self) -> Vec<u64> {
+        self.state
+    }
+}
+
+struct Run<'a, 'program> {
+    auction: &'a mut Auction<'program>,
+    bids: Vec<&'a Bid<'a>>,
+    random: &'a mut dyn FnMut() -> u64,
+    public: Map<String, Json>,
+    private: BTreeMap<Party, Map<String, Json>>,
+}
+
+impl Run<'_, '_> {
+    fn execute(&mut self, Statement { results, op, .. }: &Statement) {
+        let values = match op {
+            Op::Map { lists, body } => self.map(lists, body),
+            Op::Reduce { lists, body } => {
+                let rows = self.accumulate(lists, body, |_| ());
+                rows.unwrap_or_else(|| vec![Value::Word(0); lists.len()])
+            }
+            Op::Scan { lists, body } => {
+                let mut columns = vec![Vec::new(); lists.len()];
+                self.accumulate(lists, body, |row| push_row(&mut columns, row.iter().cloned()));
+                columns.into_iter().map(Value::from_iter).collect()
+            }
+            Op::Loop { lists, initial, body } => {
+                let lists = self.values(lists);
+                (0..length(&lists)).fold(self.values(initial), |carried, row| {
+                    self.run(body, carried.into_iter().chain(cells(&lists, row)));
+                    self.values(&body.yields)
+                })
+            }
+            Op::Sort { keys, lists } => {
+                let order = self.order(keys);
+                lists.iter().map(|&list| self.gather(list, &order)).collect()
+            }
+            Op::Group { keys, lists } => {
+                let order = self.order(keys);
+                let groups: Vec<_> = order.chunk_by(|&a, &b| self.compare_rows(keys, a, b).is_eq()).collect();
+                lists
+                    .iter()
+                    .map(|&list| groups.iter().map(|group| self.gather(list, group)).collect())
+                    .collect()
+            }
+            Op::Input { input, .. } => self.input(*input, results.len() - 2),
+            Op::Keep { state, value } => return self.auction.state[*state] = self.word(*value),
+            Op::Output { output, to, when, values, .. } => return self.output(*output, *to, *when, values),
+            Op::Abort { guilty, when } => {
+                return self.auction.guilty = self.holds(*when).then(|| Party::from_word(self.word(*guilty)));
+            }
+            _ => return self.auction.values[results[0].index()] = self.single(op, results[0]),
+        };
+        self.assign(results, values);
+    }
+
+    /// The value of an operation that has one result and no body.
+    fn single(&mut self, op: &Op, result: Var) -> Value {
+        let program = self.auction.program;
+        let scalar = |var: Var| program[var].ty.scalar;
+        Value::Word(match op {
+            Op::Constant(word) => *word,
+            Op::Not(value) => self.word(*value) ^ scalar(result).mask(),
+            Op::Binary(binary, left, right) => {
+                binary.apply(scalar(result), self.word(*left), self.word(*right))
+            }
+            Op::Cast(value) => scalar(*value).cast(self.word(*value), scalar(result)),
+            Op::Equal(left, right) => (self.word(*left) == self.word(*right)).into(),
+            Op::Less(pairs) => {
+                let rank = |var: Var| scalar(var).rank(self.word(var));
+                pairs.iter().map(|pair| rank(pair.0)).lt(pairs.iter().map(|pair| rank(pair.1))).into()
+            }
+            Op::Select { condition, then, otherwise } => {
+                self.word(if self.word(*condition) != 0 { *then } else { *otherwise })
+            }
+            Op::Length(list) => self.rows(*list).len() as u64,
+            Op::Annotate { value, .. } | Op::Endorse { value, .. } => self.word(*value),
+            Op::Declassify { value, when, .. } => self.word(*value) * u64::from(self.holds(*when)),
+            Op::Random => (self.random)() & scalar(result).mask(),
+            Op::Parameter(word) => {
+                self.auction.parameters.get(*word).map_or(0, |word| word & scalar(result).mask())
+            }
+            Op::Auction => self.auction.number.into(),
+            Op::Recall(state) => self.auction.state[*state],
+            Op::List(items) => return self.values(items).into_iter().collect(),
+            Op::Range(count) => return (0..self.word(*count)).map(Value::Word).collect(),
+            Op::Flatten(list) => return self.rows(*list).iter().flat_map(Value::rows).cloned().collect(),
+            Op::Index { list, index } => {
+                let row =
+                    usize::try_from(self.word(*index)).ok().and_then(|index| self.rows(*list).get(index));
+                return row.cloned().unwrap_or_else(|| Value::zero(program[result].ty.depth));
+            }
+            _ => unreachable!("`execute` handles the operations that do not have exactly one result"),
+        })
+    }
+
+    fn map(&mut self, lists: &[Var], body: &Block) -> Vec<Value> {
+        let lists = self.values(lists);
+        let mut columns = vec![Vec::new(); body.yields.len()];
+        for row in 0..length(&lists) {
+            self.run(body, cells(&lists, row));
+            push_row(&mut columns, body.yields.iter().map(|&var| self.auction.value(var).clone()));
+        }
+        columns.into_iter().map(Value::from_iter).collect()
+    }
+
+    /// Combines rows from the left, showing each partial result. Returns the last.
+    fn accumulate(
+        &mut self,
+        lists: &[Var],
+        body: &Block,
+        mut show: impl FnMut(&[Value]),
+    ) -> Option<Vec<Value>> {
+        let lists = self.values(lists);
+        let mut so_far: Vec<_> = (length(&lists) > 0).then(|| cells(&lists, 0).collect())?;
+        show(&so_far);
+        for row in 1..length(&lists) {
+            self.run(body, so_far.drain(..).chain(cells(&lists, row)));
+            so_far.extend(body.yields.iter().map(|&var| self.auction.value(var).clone()));
+            show(&so_far);
+        }
+        Some(so_far)
+    }
+
+    fn run(&mut self, body: &Block, arguments: impl IntoIterator<Item = Value>) {
+        self.assign(&body.parameters, arguments);
+        body.statements.iter().for_each(|statement| self.execute(statement));
+    }
+
+    /// The rows' positions, stably sorted by key.
+    fn order(&self, keys: &[Var]) -> Vec<usize> {
+        let mut order: Vec<_> = (0..length(&self.values(keys))).collect();
+        order.sort_by(|&a, &b| self.compare_rows(keys, a, b));
+        order
+    }
+
+    fn compare_rows(&self, keys: &[Var], a: usize, b: usize) -> Ordering {
+        let rank =
+            |key: Var, row: usize| self.auction.program[key].ty.scalar.rank(self.rows(key)[row].word());
+        keys.iter().map(|&key| rank(key, a)).cmp(keys.iter().map(|&key| rank(key, b)))
+    }
+
+    fn gather(&self, list: Var, positions: &[usize]) -> Value {
+        positions.iter().map(|&position| self.rows(list)[position].clone()).collect()
+    }
+
+    fn input(&self, input: usize, columns: usize) -> Vec<Value> {
+        let interface = &self.auction.program.interface;
+        let bids: Vec<_> = self.bids.iter().filter(|bid| bid.input == input).collect();
+        let cell = |bid: &Bid, column: usize| bid.words.get(column).copied().unwrap_or(0);
+        if let Some(giver) = interface.sole_giver(&interface.inputs[input], self.auction.parameters) {
+            let fields = (0..columns).map(|column| bids.first().map_or(0, |bid| cell(bid, column)));
+            return [giver.to_word(), (!bids.is_empty()).into()]
+                .into_iter()
+                .chain(fields)
+                .map(Value::Word)
+                .collect();
+        }
+        let list =
+            |word: &dyn Fn(&Bid) -> u64| bids.iter().map(|bid| Value::Word(word(bid))).collect::<Value>();
+        let fields = (0..columns).map(|column| list(&|bid| cell(bid, column)));
+        [list(&|bid| bid.party.to_word()), list(&|bid| bid.slot.into())].into_iter().chain(fields).collect()
+    }
+
+    fn output(&mut self, output: usize, to: Option<Var>, when: Option<Var>, values: &[Var]) {
+        let interface = &self.auction.program.interface;
+        let (output, values) = (&interface.outputs[output], self.values(values));
+        let mut deliveries = Vec::new();
+        match to.map(|to| self.auction.value(to)) {
+            Some(Value::List(parties)) => {
+                let wanted = |&row: &usize| when.is_none_or(|when| self.rows(when)[row].word() != 0);
+                let delivery = |row: usize| (Some(parties[row].word()), cells(&values, row).collect());
+                deliveries.extend((0..parties.len()).filter(wanted).map(delivery));
+            }
+            party => deliveries.extend(self.holds(when).then(|| (party.map(Value::word), values))),
+        }
+        for (party, columns) in deliveries {
+            let entry = party.map(|party| self.private.entry(Party::from_word(party)).or_default());
+            entry
+                .unwrap_or(&mut self.public)
+                .insert(output.name.clone(), interface.to_json(&output.shape, &columns));
+        }
+    }
+
+    fn assign(&mut self, vars: &[Var], values: impl IntoIterator<Item = Value>) {
+        vars.iter().zip(values).for_each(|(var, value)| self.auction.values[var.index()] = value);
+    }
+
+    fn values(&self, vars: &[Var]) -> Vec<Value> {
+        vars.iter().map(|&var| self.auction.value(var).clone()).collect()
+    }
+
+    fn word(&self, var: Var) -> u64 {
+        self.auction.value(var).word()
+    }
+
+    fn rows(&self, var: Var) -> &[Value] {
+        self.auction.value(var).rows()
+    }
+
+    fn holds(&self, when: Option<Var>) -> bool {
+        when.is_none_or(|when| self.word(when) != 0)
+    }
+}
+
+fn length(lists: &[Value]) -> usize {
+    lists.first().map_or(0, |list| list.rows().len())
+}
+
+fn cells(lists: &[Value], row: usize) -> impl Iterator<Item = Value> {
+    lists.iter().map(move |list| list.rows()[row].clone())
+}
+
+fn push_row(columns: &mut [Vec<Value>], row: impl Iterator<Item = Value>) {
+    columns.iter_mut().zip(row).for_each(|(column, cell)| column.push(cell));
+}

@@ -1,0 +1,133 @@
+//! A workload for any program, drawn from its types alone.
+//!
+//! It leans towards what breaks rules: ties, the ends of each range, silence, replacements and withdrawals.
+
+use crate::{Listing, Row, Workload};
+use bulkhead_language::{
+    interface::{Input, Interface, Shape},
+    scalar::Scalar,
+};
+use bulkhead_primitives::Party;
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub struct Arbitrary {
+    pub rounds: u64,
+    /// In each round.
+    pub auctions: u32,
+    /// Of each family.
+    pub members: u32,
+    /// The most bids that a party holds for an input with slots.
+    pub slots: u8,
+    /// Of each stage. Bids are sent in its first three quarters.
+    pub window_ms: u64,
+    /// The share of bids that are signed twice.
+    pub equivocate: f64,
+    pub seed: u64,
+}
+
+impl Default for Arbitrary {
+    fn default() -> Self {
+        Self { rounds: 2, auctions: 6, members: 4, slots: 3, window_ms: 600_000, equivocate: 0.0, seed: 0 }
+    }
+}
+
+impl Arbitrary {
+    /// The same seed gives the same workload.
+    pub fn generate(&self, interface: &Interface) -> Workload {
+        let workload = Workload {
+            interface: interface.clone(),
+            members: interface
+                .roles
+                .iter()
+                .map(|role| if role.family { self.members.max(1) } else { 1 })
+                .collect(),
+            rounds: self.rounds,
+            window_ms: vec![self.window_ms; interface.stages.len()],
+            auctions: Vec::new(),
+            rows: Vec::new(),
+        };
+        let mut draw = Draw { plan: self, rng: StdRng::seed_from_u64(self.seed), workload };
+        for (round, auction) in
+            (0..self.rounds).flat_map(|round| (0..self.auctions).map(move |auction| (round, auction)))
+        {
+            let listing = Listing { round, auction, parameters: draw.words(&interface.parameter_shape()) };
+            interface.inputs.iter().enumerate().for_each(|(index, input)| draw.bids(&listing, index, input));
+            draw.workload.auctions.push(listing);
+        }
+        draw.workload
+    }
+}
+
+struct Draw<'a> {
+    plan: &'a Arbitrary,
+    rng: StdRng,
+    workload: Workload,
+}
+
+impl Draw<'_> {
+    fn bids(&mut self, listing: &Listing, index: usize, input: &Input) {
+        let may_give =
+            |party: &Party| self.workload.interface.may_give(input, *party, 0, &listing.parameters);
+        let givers: Vec<_> = self.workload.parties().filter(may_give).collect();
+        let eagerness = if givers.len() == 1 { 0.9 } else { self.rng.random_range(0.2..1.0) };
+        for party in givers {
+            if !self.rng.random_bool(eagerness) {
+                continue;
+            }
+            let slots = if input.slots { self.rng.random_range(1..=self.plan.slots.max(1)) } else { 1 };
+            let half_ms = (self.plan.window_ms * 3 / 8).max(1);
+            let [first, second] = [0, half_ms].map(|start| start + self.rng.random_range(0..half_ms));
+            let Listing { round, auction, .. } = *listing;
+            for slot in 0..slots {
+                let row = |version, at_ms, words| Row {
+                    round,
+                    auction,
+                    input: index,
+                    party,
+                    slot,
+                    version,
+                    at_ms,
+                    words,
+                };
+                let [bid, other] = [(); 2].map(|()| Some(self.words(&input.shape).into_boxed_slice()));
+                let afterthought = match self.rng.random::<f64>() {
+                    luck if luck < self.plan.equivocate && bid != other => Some(row(1, second, other)),
+                    luck if luck > 0.97 => Some(row(2, second, None)),
+                    luck if luck > 0.9 => Some(row(2, second, other)),
+                    _ => None,
+                };
+                self.workload.rows.extend([row(1, first, bid)].into_iter().chain(afterthought));
+            }
+        }
+    }
+
+    fn words(&mut self, shape: &Shape) -> Vec<u64> {
+        match shape {
+            Shape::Scalar(Scalar::Party) => {
+                let role = self.rng.random_range(0..self.workload.members.len().max(1));
+                self.words(&Shape::Member(role as u8))
+            }
+            Shape::Member(role) => {
+                let size = self.workload.members.get(usize::from(*role)).unwrap_or(&1);
+                vec![Party { role: *role, number: self.rng.random_range(0..*size) }.to_word()]
+            }
+            Shape::Scalar(scalar) => vec![self.number(*scalar)],
+            Shape::Optional(value) if self.rng.random_bool(0.75) => [vec![1], self.words(value)].concat(),
+            Shape::Optional(_) | Shape::List(_) | Shape::Table(_) => vec![0; shape.columns().len()],
+            Shape::Tuple(parts) => parts.iter().flat_map(|part| self.words(part)).collect(),
+            Shape::Record(fields) => fields.iter().flat_map(|field| self.words(&field.shape)).collect(),
+            Shape::Array(item, length) => (0..*length).flat_map(|_| self.words(item)).collect(),
+        }
+    }
+
+    fn number(&mut self, scalar: Scalar) -> u64 {
+        scalar.wrap(match self.rng.random_range(0..20) {
+            0 => scalar.lowest(),
+            1 => scalar.highest(),
+            2..5 => self.rng.random::<u64>().into(),
+            5..9 => self.rng.random_range(0..200) - 100 * i128::from(scalar.is_signed()),
+            _ => self.rng.random_range(0..10),
+        })
+    }
+}

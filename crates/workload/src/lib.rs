@@ -1,0 +1,90 @@
+//! Workloads: the auctions of some rounds and every bid that is sent to them.
+//!
+//! A workload is read from a folder ([`Workload::read`]), drawn like Tidewater's traffic ([`Tidewater`]), or
+//! drawn for any program from its types ([`Arbitrary`]). [`evaluate`] gives the results that it must have.
+
+mod arbitrary;
+mod evaluate;
+mod folder;
+mod results;
+mod tidewater;
+
+pub use arbitrary::Arbitrary;
+pub use evaluate::{Standing, evaluate};
+pub use folder::Error;
+pub use results::{Difference, Line, compare};
+pub use tidewater::{Tidewater, UnknownRule};
+
+use bulkhead_language::interface::Interface;
+use bulkhead_primitives::{AuctionId, Party};
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Workload {
+    /// Of the program that it is for.
+    pub interface: Interface,
+    /// How many members each of the interface's roles has.
+    pub members: Vec<u32>,
+    pub rounds: u64,
+    /// How long each stage takes bids.
+    pub window_ms: Vec<u64>,
+    /// By round, then number. Each round's are numbered from 0 without gaps.
+    pub auctions: Vec<Listing>,
+    /// In no particular order.
+    pub rows: Vec<Row>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Listing {
+    pub round: u64,
+    pub auction: AuctionId,
+    pub parameters: Vec<u64>,
+}
+
+/// One bid, or one withdrawal.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Row {
+    pub round: u64,
+    pub auction: AuctionId,
+    /// A place in the interface's inputs, which also fixes the stage.
+    pub input: usize,
+    pub party: Party,
+    pub slot: u8,
+    pub version: u64,
+    /// When it is sent, from the opening of its stage.
+    pub at_ms: u64,
+    /// The columns of the input's shape; `None` withdraws.
+    pub words: Option<Box<[u64]>>,
+}
+
+impl Workload {
+    /// Every member of every role.
+    pub fn parties(&self) -> impl Iterator<Item = Party> {
+        (0..).zip(&self.members).flat_map(|(role, &size)| (0..size).map(move |number| Party { role, number }))
+    }
+
+    pub fn listings(&self, round: u64) -> &[Listing] {
+        let start = |round: u64| self.auctions.partition_point(|listing| listing.round < round);
+        &self.auctions[start(round)..start(round.saturating_add(1))]
+    }
+
+    pub fn stage(&self, row: &Row) -> u8 {
+        self.interface.inputs[row.input].stage
+    }
+
+    /// A row's bid as JSON; `None` for a withdrawal.
+    pub fn json(&self, row: &Row) -> Option<serde_json::Value> {
+        Some(self.interface.words_to_json(&self.interface.inputs[row.input].shape, row.words.as_ref()?))
+    }
+
+    /// The same auctions, with only some of the rows.
+    pub fn keeping(&self, mut keep: impl FnMut(&Row) -> bool) -> Self {
+        Self {
+            interface: self.interface.clone(),
+            members: self.members.clone(),
+            rounds: self.rounds,
+            window_ms: self.window_ms.clone(),
+            auctions: self.auctions.clone(),
+            rows: self.rows.iter().filter(|row| keep(row)).cloned().collect(),
+        }
+    }
+}

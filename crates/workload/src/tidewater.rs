@@ -1,0 +1,223 @@
+//! Made-up traffic for Tidewater's four rules, with the distributions of `acceptance/generate.py`.
+
+use crate::{Listing, Row, Workload};
+use bulkhead_language::interface::Interface;
+use bulkhead_primitives::{AuctionId, Party};
+use rand::{RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
+use std::{collections::BTreeMap, f64::consts::TAU};
+
+const WINDOW_MS: u64 = 600_000;
+const SLOTS: usize = 256;
+
+/// The default is one normal round: 2,000 auctions and 400,000 bids.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub struct Tidewater {
+    pub rounds: u64,
+    /// In each round.
+    pub auctions: u32,
+    /// The mean for one auction. 1,000 is the burst.
+    pub bids: u32,
+    pub carriers: u32,
+    pub shippers: u32,
+    /// The moments in a round at which a party may send.
+    pub sheets: u32,
+    /// The share of bids that are signed twice.
+    pub equivocate: f64,
+    pub seed: u64,
+}
+
+impl Default for Tidewater {
+    fn default() -> Self {
+        Self {
+            rounds: 1,
+            auctions: 2_000,
+            bids: 200,
+            carriers: 40,
+            shippers: 600,
+            sheets: 500,
+            equivocate: 0.0,
+            seed: 0,
+        }
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("`{0}` does not take the bids of lane, capacity, market or tender")]
+pub struct UnknownRule(String);
+
+/// What a bid is, by its input's fields.
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    LaneTerms,
+    LaneOffer,
+    CapacityTerms,
+    Order,
+    Price,
+}
+
+impl Tidewater {
+    /// `interface` is that of one of the four rules. The same seed gives the same workload.
+    pub fn generate(&self, interface: &Interface) -> Result<Workload, UnknownRule> {
+        let unknown = || UnknownRule(interface.name.clone());
+        let kinds: &[Kind] = match interface.name.as_str() {
+            "lane" => &[Kind::LaneTerms, Kind::LaneOffer],
+            "capacity" => &[Kind::CapacityTerms, Kind::Order],
+            "market" => &[Kind::Order, Kind::Order],
+            "tender" => &[Kind::Price],
+            _ => return Err(unknown()),
+        };
+        let carrier = interface.role_named("carrier").filter(|_| kinds.len() == interface.inputs.len());
+        let (carrier, shipper) =
+            (carrier.ok_or_else(unknown)?, interface.role_named("shipper").unwrap_or(u8::MAX));
+        let (carriers, shippers) = (self.carriers.max(1), self.shippers.max(1));
+        let mut workload = Workload {
+            interface: interface.clone(),
+            members: (0..)
+                .zip(&interface.roles)
+                .map(|(role, _)| if role == carrier { carriers } else { shippers })
+                .collect(),
+            rounds: self.rounds,
+            window_ms: vec![WINDOW_MS],
+            auctions: Vec::new(),
+            rows: Vec::new(),
+        };
+        let mut rng = StdRng::seed_from_u64(self.seed);
+        for round in 0..self.rounds {
+            let carriers = Family::new(&mut rng, carrier, carriers, self.sheets);
+            let shippers = Family::new(&mut rng, shipper, shippers, self.sheets);
+            let heat: Vec<_> = (0..self.auctions).map(|_| (0.9 * normal(&mut rng)).exp()).collect();
+            let bids_per_heat = f64::from(self.bids) * f64::from(self.auctions) / heat.iter().sum::<f64>();
+            for (auction, heat) in (0..).zip(heat) {
+                let (miles, bids) = (rng.random_range(80..=2_800), (heat * bids_per_heat).round() as usize);
+                let (rng, equivocate) = (&mut rng, self.equivocate);
+                Draw { rng, workload: &mut workload, round, auction, miles, bids, equivocate }
+                    .auction(kinds, &carriers, &shippers);
+            }
+        }
+        Ok(workload)
+    }
+}
+
+/// A family of parties, a few of them far busier than the rest.
+struct Family {
+    /// The busiest first, each with the moments at which it may send.
+    members: Vec<(Party, Vec<u64>)>,
+    running_busyness: Vec<f64>,
+}
+
+impl Family {
+    fn new(rng: &mut StdRng, role: u8, size: u32, sheets: u32) -> Self {
+        // Half of all sheets are sent in the last 30 seconds.
+        let mut rush = || {
+            let start = if rng.random_bool(0.5) { WINDOW_MS - 30_000 } else { 0 };
+            rng.random_range(start..WINDOW_MS - 2_000)
+        };
+        let member = |number| (Party { role, number }, (0..sheets.max(1)).map(|_| rush()).collect());
+        let mut members: Vec<_> = (0..size).map(member).collect();
+        members.shuffle(rng);
+        let add = |total: &mut f64, rank: u32| {
+            *total += f64::from(rank).powf(-0.8);
+            Some(*total)
+        };
+        Self { members, running_busyness: (1..=size).scan(0.0, add).collect() }
+    }
+
+    fn draw(&self, rng: &mut StdRng) -> usize {
+        let point = rng.random::<f64>() * self.running_busyness.last().unwrap_or(&0.0);
+        self.running_busyness.partition_point(|&total| total < point)
+    }
+}
+
+/// One auction in the making.
+struct Draw<'a> {
+    rng: &'a mut StdRng,
+    workload: &'a mut Workload,
+    round: u64,
+    auction: AuctionId,
+    miles: u64,
+    bids: usize,
+    equivocate: f64,
+}
+
+impl Draw<'_> {
+    fn auction(&mut self, kinds: &[Kind], carriers: &Family, shippers: &Family) {
+        let shipper = &shippers.members[shippers.draw(self.rng)];
+        let parameters =
+            [shipper.0.to_word(), self.miles].into_iter().take(self.workload.interface.parameters.len());
+        self.workload.auctions.push(Listing {
+            round: self.round,
+            auction: self.auction,
+            parameters: parameters.collect(),
+        });
+        match *kinds {
+            [Kind::Order, Kind::Order] => {
+                self.crowd(0, Kind::Order, carriers, self.bids / 2);
+                self.crowd(1, Kind::Order, shippers, self.bids.div_ceil(2));
+            }
+            [terms, offer] => {
+                self.crowd(1, offer, carriers, self.bids);
+                if self.rng.random_bool(0.998) {
+                    self.send(0, terms, shipper, 1);
+                }
+            }
+            _ => self.crowd(0, kinds[0], carriers, self.bids),
+        }
+    }
+
+    fn crowd(&mut self, input: usize, kind: Kind, family: &Family, bids: usize) {
+        let mut counts = BTreeMap::new();
+        (0..bids).for_each(|_| *counts.entry(family.draw(self.rng)).or_insert(0) += 1);
+        counts.into_iter().for_each(|(member, count)| self.send(input, kind, &family.members[member], count));
+    }
+
+    /// A party's bids on one sheet, and its second thoughts on a later one.
+    fn send(&mut self, input: usize, kind: Kind, (party, moments): &(Party, Vec<u64>), count: usize) {
+        let [first, second] = [(); 2].map(|()| moments[self.rng.random_range(0..moments.len())]);
+        let (round, auction, party) = (self.round, self.auction, *party);
+        for slot in (0..=u8::MAX).take(count.min(SLOTS)) {
+            let row =
+                |version, at_ms, words| Row { round, auction, input, party, slot, version, at_ms, words };
+            let mut words = self.fields(kind);
+            self.workload.rows.push(row(1, first, Some(words.clone())));
+            let (version, words) = match self.rng.random::<f64>() {
+                _ if second <= first => continue,
+                luck if luck < 2.0 * self.equivocate => {
+                    words[0] += 1;
+                    (1, Some(words))
+                }
+                luck if luck > 0.99 => (2, None),
+                luck if luck > 0.94 => (2, Some(self.fields(kind))),
+                _ => continue,
+            };
+            self.workload.rows.push(row(version, second, words));
+        }
+    }
+
+    fn fields(&mut self, kind: Kind) -> Box<[u64]> {
+        let hours = self.miles / 50 + 4;
+        match kind {
+            Kind::LaneTerms => [self.cents(225.0), hours + self.rng.random_range(0..12)].into(),
+            Kind::LaneOffer => [
+                self.cents(200.0),
+                35 + 5 * self.rng.random_range(0..3),
+                hours + self.rng.random_range(0..16),
+            ]
+            .into(),
+            Kind::CapacityTerms => {
+                [self.cents(240.0), self.rng.random_range(1..=(3 * self.bids as u64 + 1).min(65_535))].into()
+            }
+            Kind::Order => [self.cents(240.0), self.rng.random_range(1..=12)].into(),
+            Kind::Price => [self.cents(240.0)].into(),
+        }
+    }
+
+    /// Prices are round, so that there are ties.
+    fn cents(&mut self, per_mile: f64) -> u64 {
+        (self.miles as f64 * (per_mile + 20.0 * normal(self.rng)) / 500.0).round().max(1.0) as u64 * 500
+    }
+}
+
+/// A standard normal variable, by Box and Muller.
+fn normal(rng: &mut StdRng) -> f64 {
+    (-2.0 * (1.0 - rng.random::<f64>()).ln()).sqrt() * (TAU * rng.random::<f64>()).cos()
+}
