@@ -7,12 +7,16 @@ use crate::{
     genesis::Genesis,
     motion::{Program, Schedule},
     receipt::Receipt,
+    record::Piece,
     results::Excerpt,
     sheet::{Refusal, Sheet, SheetId},
 };
 use bulkhead_primitives::{AuctionId, DeploymentId, Epoch, Party, Shard, Window};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+
+/// The largest request that a gateway takes.
+pub const MAX_REQUEST_BYTES: usize = 4 << 20;
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
@@ -29,6 +33,7 @@ pub enum Request {
         round: u64,
         which: Interest,
     },
+    /// The party's own sheets. Those that come too late for a receipt are answered once the log has agreed.
     Submit(Vec<Sheet>),
     /// The party's own sheets that the operator holds, for a bidder that has lost its disk.
     MySheets {
@@ -39,6 +44,11 @@ pub enum Request {
     Watch {
         shard: Shard,
         also: Interest,
+    },
+    /// A piece of a published shard's [`Record`](crate::record::Record).
+    Record {
+        shard: Shard,
+        piece: u32,
     },
 }
 
@@ -79,6 +89,7 @@ pub enum Reply {
         sheets: Vec<Sheet>,
     },
     Results(Box<Excerpt>),
+    Record(Piece),
 }
 
 /// What never changes about a party's place in a deployment.

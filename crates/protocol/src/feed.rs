@@ -1,6 +1,7 @@
 //! The link between a control node and one of its own workers, who trust each other.
 //!
-//! The feed is ordered. If the link breaks, it starts again with [`Feed::Start`].
+//! The feed is ordered: each frame is `(sequence: u64, Feed)`, counting from 0 on each link. A worker that
+//! sees a gap, or hears nothing for some seconds, hangs up. The next link starts again with [`Feed::Start`].
 
 use crate::{
     ledger::{Entry, Snapshot},
@@ -46,6 +47,8 @@ pub enum Feed {
     Close(Window),
     /// For a shard that this worker serves. Windows are published in order.
     Published(Box<Publication>),
+    /// About twice a second, so that a lost frame is soon missed.
+    Tick,
 }
 
 /// From the worker.
@@ -59,4 +62,21 @@ pub enum Report {
     Cleared(Certificate<Cleared>),
     /// Asks for [`Feed::Published`] from this window on, for a worker that is catching up.
     WantPublished { from: Window, index: u16 },
+    /// Once a second.
+    Alive(Counters),
+}
+
+/// What a worker process has done since it started.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counters {
+    pub sheets_taken: u64,
+    pub sheets_refused: u64,
+    pub bids_cleared: u64,
+    pub and_gates: u64,
+    pub shards_computed: u64,
+    /// Those whose results it took from a peer.
+    pub shards_adopted: u64,
+    pub sent_bytes: u64,
+    /// How many are connected now.
+    pub bidders: u64,
 }

@@ -5,7 +5,8 @@
 //! - [`genesis`] founds a cluster, and a [`motion`] deploys a program, admits bidders and lists auctions.
 //! - A bidder sends a [`sheet`] to every operator, and gathers a [`receipt`] from five.
 //! - At the close each operator's [`seal`] goes into the log. The first five fix the agreed set.
-//! - The operators compute the [`results`], and five sign them.
+//! - The operators compute the [`results`] from the [`standing`] bids, and five sign them.
+//! - Anyone may fetch the [`record`] of it all.
 //!
 //! The [`ledger`] is what the log's entries add up to. [`bidder`], [`admin`] and [`feed`] are the messages
 //! on a worker's link to a bidder, a control node's to its administrator, and a control node's to a worker.
@@ -21,6 +22,8 @@ pub mod incarnation;
 pub mod ledger;
 pub mod motion;
 pub mod receipt;
+pub mod record;
 pub mod results;
 pub mod seal;
 pub mod sheet;
+pub mod standing;

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AuctionResult {
     pub auction: AuctionId,
+    pub parameters: Vec<u64>,
     pub outcome: Outcome,
     /// The bidders who provably cheated in this auction, in bidder order.
     pub named: Vec<Party>,
@@ -23,6 +24,11 @@ impl AuctionResult {
     }
 }
 
+/// The tree over one shard's results, which are in order of auction.
+pub fn results_tree(results: &[AuctionResult]) -> merkle::Tree {
+    merkle::Tree::new(results.iter().map(AuctionResult::digest).collect())
+}
+
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cleared {
     pub shard: Shard,
@@ -32,6 +38,8 @@ pub struct Cleared {
     pub results: Digest,
     /// The hash of what the shard hands on to the next window.
     pub carry: Digest,
+    /// What it took to compute.
+    pub and_gates: u64,
 }
 
 impl Statement for Cleared {

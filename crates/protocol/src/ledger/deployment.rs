@@ -9,19 +9,23 @@ use bulkhead_primitives::{
     AuctionId, DeploymentId, Epoch, OperatorId, Party, PublicKey, Shard, Signed, Time, Window,
 };
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 /// The next round takes bids while this one closes, so nobody waits for the log in between.
 pub const OPEN_ROUNDS: u64 = 2;
 
+/// Clones share what is large and seldom changes, so that a worker can copy its ledger for each entry.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Deployment {
     pub id: DeploymentId,
     pub program: Program,
     pub schedule: Schedule,
-    admissions: BTreeMap<Party, Admission>,
-    parties: BTreeMap<[u8; 32], Party>,
-    listings: BTreeMap<u64, Vec<Vec<u64>>>,
+    admissions: Arc<BTreeMap<Party, Admission>>,
+    parties: Arc<BTreeMap<[u8; 32], Party>>,
+    listings: BTreeMap<u64, Arc<Vec<Vec<u64>>>>,
     seals: BTreeMap<Shard, Vec<Signed<Seal>>>,
     /// The epoch of the rounds from each of these on.
     epochs: BTreeMap<u64, Epoch>,
@@ -58,8 +62,8 @@ impl Deployment {
             id,
             program,
             schedule,
-            admissions: BTreeMap::new(),
-            parties: BTreeMap::new(),
+            admissions: Arc::default(),
+            parties: Arc::default(),
             listings: BTreeMap::new(),
             seals: BTreeMap::new(),
             epochs: BTreeMap::from([(0, epoch)]),
@@ -124,7 +128,7 @@ impl Deployment {
 
     /// Each auction's parameters. The list only grows, and stops with the round's first seal.
     pub fn auctions(&self, round: u64) -> &[Vec<u64>] {
-        self.listings.get(&round).map_or(&[], Vec::as_slice)
+        self.listings.get(&round).map_or(&[], |listing| listing.as_slice())
     }
 
     pub fn seals(&self, shard: Shard) -> &[Signed<Seal>] {
@@ -149,13 +153,14 @@ impl Deployment {
 
     pub(super) fn admit(&mut self, bidders: &[Bidder]) {
         for Bidder { party, key, quota_bytes } in bidders.iter().cloned() {
-            self.parties.insert(key.to_bytes(), party);
-            self.admissions.insert(party, Admission { key, quota_bytes, until_round: None });
+            Arc::make_mut(&mut self.parties).insert(key.to_bytes(), party);
+            Arc::make_mut(&mut self.admissions)
+                .insert(party, Admission { key, quota_bytes, until_round: None });
         }
     }
 
     pub(super) fn revoke(&mut self, party: Party) {
-        if let Some(admission) = self.admissions.get_mut(&party) {
+        if let Some(admission) = Arc::make_mut(&mut self.admissions).get_mut(&party) {
             admission.until_round.get_or_insert(self.first_future_round);
         }
     }
@@ -180,7 +185,7 @@ impl Deployment {
     }
 
     pub(super) fn list(&mut self, round: u64, parameters: &[Vec<u64>]) {
-        self.listings.entry(round).or_default().extend_from_slice(parameters);
+        Arc::make_mut(self.listings.entry(round).or_default()).extend_from_slice(parameters);
     }
 
     pub(super) fn retire(&mut self) {

@@ -57,6 +57,7 @@ pub struct Ledger {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Snapshot {
     genesis: Genesis,
+    height: u64,
     /// The commitments to the seeds of each epoch.
     epochs: Vec<Vec<Digest>>,
     deployments: Vec<Deployment>,
@@ -71,6 +72,7 @@ impl Ledger {
         Self::restore(Snapshot {
             epochs: vec![genesis.seeds.clone()],
             genesis,
+            height: 0,
             deployments: Vec::new(),
             enacted: BTreeSet::new(),
             incarnations: BTreeMap::new(),
@@ -88,6 +90,11 @@ impl Ledger {
 
     pub fn genesis(&self) -> &Genesis {
         &self.state.genesis
+    }
+
+    /// How many entries have taken effect.
+    pub fn height(&self) -> u64 {
+        self.state.height
     }
 
     pub fn roster(&self) -> &Roster {
@@ -245,6 +252,7 @@ impl Ledger {
 
     fn enact(&mut self, entry: &Entry) {
         let (epoch, state) = (self.epoch(), &mut self.state);
+        state.height += 1;
         match entry {
             Entry::Motion(Certificate { statement: motion, .. }) => {
                 state.enacted.insert(motion.digest(self.roster.genesis()));
