@@ -1,0 +1,391 @@
+//! Following the other operators' books.
+//!
+//! A book travels as a list of ids. Bidders send every sheet to everyone, so a sheet itself is fetched only
+//! if it is still missing a tick later, or at the close.
+//!
+//! A copy comes from its author, who may tell each of us a different story. So when a seal enters the log and
+//! our copy does not match it, we *search*: every peer is asked for the list, and the one whose hash is right
+//! replaces the copy. Three of the seal's holders are honest, so the search ends.
+
+use crate::{
+    BookName, Commit, Intake, Message, RETRY_TICKS,
+    messages::Record,
+    store::{Allowance, Store, Usage},
+};
+use bulkhead_primitives::OperatorId;
+use bulkhead_protocol::{
+    ledger::Ledger,
+    seal::Extent,
+    sheet::{InspectedSheet, Sheet, SheetId},
+};
+use rand_core::CryptoRng;
+use std::collections::{BTreeMap, HashSet};
+
+const PAGE_IDS: usize = 8192;
+/// How far a list may run ahead of the sheets that we have for it.
+const MAX_LEAD_IDS: usize = 8 * PAGE_IDS;
+const FETCH_SHEETS: usize = 1024;
+const FETCH_BYTES: u64 = 1 << 20;
+const SERVED_BYTES_A_TICK: u64 = 16 << 20;
+
+#[derive(Default)]
+pub(crate) struct Copies {
+    books: BTreeMap<BookName, Copy>,
+    searches: BTreeMap<BookName, Search>,
+    peers: BTreeMap<OperatorId, Peer>,
+}
+
+#[derive(Default)]
+pub(crate) struct Copy {
+    pub ids: Vec<SheetId>,
+    /// The sheets at the start of `ids` that we hold.
+    pub places: Vec<u32>,
+    /// Whether `ids` is exactly the list under a seal in the log.
+    pub logged: bool,
+    /// How long the author says that the book is.
+    claimed: usize,
+    journaled: usize,
+    /// The ids that we knew a whole tick ago, and those that we knew at the last tick.
+    overdue: usize,
+    due: usize,
+    page_retry: Retry,
+    fetch_retry: Retry,
+    /// The end of the stretch that the last request for sheets was for.
+    asked_until: usize,
+    usage: Usage,
+}
+
+struct Search {
+    target: Extent,
+    lists: BTreeMap<OperatorId, (Vec<SheetId>, Retry)>,
+}
+
+#[derive(Default)]
+struct Peer {
+    asked_for: HashSet<SheetId>,
+    fetched: Usage,
+    served_bytes: u64,
+    /// The length of the book that it kept in the life before this one.
+    previous_life: Option<(BookName, usize)>,
+}
+
+/// Keeps one request in flight. The default asks at once.
+#[derive(Default)]
+struct Retry {
+    at_tick: u64,
+}
+
+impl Retry {
+    fn is_due(&mut self, ticks: u64) -> bool {
+        let is_due = ticks >= self.at_tick;
+        if is_due {
+            self.at_tick = ticks + RETRY_TICKS;
+        }
+        is_due
+    }
+}
+
+/// Adds what a page has beyond the end of a list, up to a limit. Returns whether that was anything.
+fn extend(list: &mut Vec<SheetId>, start: u32, page: &[SheetId], limit: usize) -> bool {
+    let new = list.len().checked_sub(start as usize).and_then(|known| page.get(known..)).unwrap_or(&[]);
+    let new = &new[..new.len().min(limit.saturating_sub(list.len()))];
+    list.extend_from_slice(new);
+    !new.is_empty()
+}
+
+pub(crate) fn starts_with(list: &[SheetId], extent: Extent) -> bool {
+    list.get(..extent.sheets as usize).is_some_and(|start| Extent::of(start) == extent)
+}
+
+impl Copy {
+    pub fn holds(&self, sheets: u32) -> bool {
+        self.places.len() >= sheets as usize
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.logged && self.places.len() == self.ids.len()
+    }
+
+    pub fn journal(&mut self, book: BookName, commit: &mut Commit) {
+        if self.journaled < self.places.len() {
+            let places = self.places[self.journaled..].to_vec();
+            commit.write(&Record::Copy { book, start: self.journaled as u32, places });
+            self.journaled = self.places.len();
+        }
+    }
+
+    fn cut_to_seal(&mut self, extent: Extent) {
+        let sheets = extent.sheets as usize;
+        self.ids.truncate(sheets);
+        self.places.truncate(sheets);
+        (self.claimed, self.journaled, self.logged) = (sheets, self.journaled.min(sheets), true);
+        self.fetch_retry = Retry::default();
+    }
+
+    /// Moves past the sheets that have arrived. A book that overruns a quota is never held beyond that.
+    fn catch_up(&mut self, store: &Store, ledger: &Ledger) {
+        while let Some(place) = self.ids.get(self.places.len()).and_then(|id| store.place(id)) {
+            if !self.logged && !self.usage.has_room(store.at(place), Allowance::Book, ledger) {
+                return;
+            }
+            self.usage.add(store.at(place));
+            self.places.push(place);
+            if self.places.len() == self.asked_until {
+                self.fetch_retry = Retry::default();
+            }
+        }
+    }
+
+    /// The next sheets to ask for, if it is time to.
+    fn missing(&mut self, is_urgent: bool, store: &Store, ticks: u64) -> Option<Vec<SheetId>> {
+        let end = if is_urgent { self.ids.len() } else { self.overdue };
+        let ids = self.ids.get(self.places.len()..end)?;
+        let is_stuck = ids.first().is_some_and(|id| store.place(id).is_none());
+        if !is_stuck || !self.fetch_retry.is_due(ticks) {
+            return None;
+        }
+        self.asked_until = end;
+        Some(ids.iter().filter(|id| store.place(id).is_none()).take(FETCH_SHEETS).copied().collect())
+    }
+}
+
+impl Copies {
+    pub fn get(&self, book: BookName) -> Option<&Copy> {
+        self.books.get(&book)
+    }
+
+    pub fn get_mut(&mut self, book: BookName) -> Option<&mut Copy> {
+        self.books.get_mut(&book)
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = &Copy> {
+        self.books.values()
+    }
+
+    /// Notes that the author says that its current book is at least this long.
+    pub fn expect(&mut self, book: BookName, sheets: u32) -> &mut Copy {
+        let copy = self.books.entry(book).or_default();
+        if !copy.logged {
+            copy.claimed = copy.claimed.max(sheets as usize);
+        }
+        copy
+    }
+
+    /// How long we saw the book to be that its author kept just before this one.
+    pub fn sheets_before(&self, book: BookName) -> u32 {
+        let previous = self.peers.get(&book.author).and_then(|peer| peer.previous_life);
+        previous.filter(|(name, _)| name.life + 1 == book.life).map_or(0, |(_, sheets)| sheets as u32)
+    }
+
+    pub fn replay(&mut self, book: BookName, start: u32, places: &[u32], store: &Store) -> Option<()> {
+        let copy = self.books.entry(book).or_default();
+        copy.places.truncate(start as usize);
+        copy.ids.truncate(start as usize);
+        for &place in places {
+            let sheet = store.sheets().get(place as usize)?;
+            copy.ids.push(sheet.id());
+            copy.places.push(place);
+            copy.usage.add(sheet);
+        }
+        copy.journaled = copy.places.len();
+        Some(())
+    }
+
+    pub fn journal(&mut self, commit: &mut Commit) {
+        self.books.iter_mut().for_each(|(book, copy)| copy.journal(*book, commit));
+    }
+
+    pub fn tick(&mut self, commit: &mut Commit) {
+        self.journal(commit);
+        for copy in self.books.values_mut() {
+            (copy.overdue, copy.due) = (copy.due, copy.ids.len());
+        }
+        self.peers.values_mut().for_each(|peer| peer.served_bytes = 0);
+    }
+
+    fn found(&mut self, book: BookName, ids: Vec<SheetId>) {
+        self.searches.remove(&book);
+        self.books.insert(book, Copy { claimed: ids.len(), ids, logged: true, ..Copy::default() });
+    }
+
+    /// Whether the peer may be sent this much more in this tick.
+    fn may_serve(&mut self, peer: OperatorId, bytes: u64) -> bool {
+        let served_bytes = &mut self.peers.entry(peer).or_default().served_bytes;
+        *served_bytes += bytes;
+        *served_bytes <= SERVED_BYTES_A_TICK
+    }
+}
+
+impl Intake {
+    /// Looks for the book of each new seal, and drops the books that can no longer be sealed.
+    pub(crate) fn follow_ledger(&mut self, ledger: &Ledger) {
+        for seal in ledger.seals(self.desk.shard) {
+            let (book, target) = (BookName { author: seal.signer, life: seal.statement.life }, seal.statement.book);
+            let copy = self.copies.books.entry(book).or_default();
+            if copy.logged || self.copies.searches.contains_key(&book) {
+                continue;
+            }
+            if starts_with(&copy.ids, target) {
+                copy.cut_to_seal(target);
+            } else if book.author == self.desk.me && starts_with(&self.book.ids, target) {
+                let places = self.book.places[..target.sheets as usize].to_vec();
+                *copy = Copy { ids: self.book.ids.clone(), places, ..Copy::default() };
+                copy.cut_to_seal(target);
+            } else {
+                tracing::info!(path = "search-book", author = book.author.0, "looking for a sealed book");
+                let lists = self.peers(ledger).map(|peer| (peer, Default::default())).collect();
+                self.copies.searches.insert(book, Search { target, lists });
+            }
+        }
+
+        let current: Vec<_> = ledger.roster().committee().operators().map(|it| self.book_of(it, ledger)).collect();
+        let Copies { books, searches, peers } = &mut self.copies;
+        books.retain(|book, copy| {
+            if !current.contains(book) {
+                peers.entry(book.author).or_default().previous_life = Some((*book, copy.ids.len()));
+            }
+            current.contains(book) || copy.logged || searches.contains_key(book)
+        });
+    }
+
+    /// Shows the peers what has been added to our book.
+    pub(crate) fn announce_book(&mut self, ledger: &Ledger) {
+        if self.book.announced < self.book.synced {
+            let book = BookName { author: self.desk.me, life: self.desk.life };
+            let page = page(book, &self.book.ids[..self.book.synced], self.book.announced);
+            self.peers(ledger).for_each(|peer| self.send(peer, page.clone()));
+            self.book.announced = self.book.synced;
+        }
+    }
+
+    pub(crate) fn serve_page(&mut self, to: OperatorId, book: BookName, start: u32) {
+        let list = match self.copies.get(book) {
+            _ if (book.author, book.life) == (self.desk.me, self.desk.life) => &self.book.ids[..self.book.synced],
+            Some(copy) if copy.logged => &copy.ids,
+            _ => return,
+        };
+        let Some(remaining) = list.len().checked_sub(start as usize).filter(|&ids| ids > 0) else { return };
+        let page = page(book, list, start as usize);
+        if self.copies.may_serve(to, (size_of::<SheetId>() * remaining.min(PAGE_IDS)) as u64) {
+            self.send(to, page);
+        }
+    }
+
+    pub(crate) fn take_page(
+        &mut self,
+        from: OperatorId,
+        book: BookName,
+        start: u32,
+        ids: &[SheetId],
+        sheets: u32,
+        ledger: &Ledger,
+    ) {
+        if book == self.book_of(from, ledger) {
+            let copy = self.copies.expect(book, sheets);
+            let limit = copy.claimed.min(copy.places.len() + MAX_LEAD_IDS);
+            if extend(&mut copy.ids, start, ids, limit) {
+                copy.page_retry = Retry::default();
+                // Most searches are for a book whose last page was merely slower than its seal.
+                let Copies { books, searches, .. } = &mut self.copies;
+                if let Some((copy, search)) = books.get_mut(&book).zip(searches.get(&book))
+                    && starts_with(&copy.ids, search.target)
+                {
+                    copy.cut_to_seal(search.target);
+                    searches.remove(&book);
+                }
+            }
+        }
+        if let Some(Search { target, lists }) = self.copies.searches.get_mut(&book)
+            && let Some((list, retry)) = lists.get_mut(&from)
+            && extend(list, start, ids, target.sheets as usize)
+        {
+            *retry = Retry::default();
+            if starts_with(list, *target) {
+                let list = std::mem::take(list);
+                self.copies.found(book, list);
+            }
+        }
+    }
+
+    pub(crate) fn serve_sheets(&mut self, to: OperatorId, ids: &[SheetId]) {
+        let (mut sheets, mut bytes) = (Vec::new(), 0);
+        for place in ids.iter().take(FETCH_SHEETS).filter_map(|id| self.store.place(id)) {
+            let sheet: &Sheet = self.store.at(place);
+            if bytes >= FETCH_BYTES || !self.copies.may_serve(to, sheet.weight_bytes()) {
+                break;
+            }
+            bytes += sheet.weight_bytes();
+            sheets.push(sheet.clone());
+        }
+        if !sheets.is_empty() {
+            self.send(to, Message::Sheets(sheets));
+        }
+    }
+
+    /// Takes the sheets that we asked this peer for, and checks each as for a receipt.
+    pub(crate) fn take_sheets(
+        &mut self,
+        from: OperatorId,
+        sheets: Vec<Sheet>,
+        ledger: &Ledger,
+        random: &mut impl CryptoRng,
+    ) {
+        let asked_for = &mut self.copies.peers.entry(from).or_default().asked_for;
+        let wanted = (sheets.into_iter().take(FETCH_SHEETS))
+            .filter(|sheet| sheet.header.shard == self.desk.shard)
+            .filter_map(|sheet| sheet.inspect(ledger).ok())
+            .filter(|sheet| asked_for.remove(&sheet.id()) && self.store.place(&sheet.id()).is_none());
+        let sheets_before = self.store.sheets().len();
+        for sheet in InspectedSheet::verify_all(wanted.collect(), random).into_iter().flatten() {
+            let fetched = &mut self.copies.peers.entry(from).or_default().fetched;
+            let is_next_under_a_seal = |copy: &Copy| copy.logged && copy.ids.get(copy.places.len()) == Some(&sheet.id());
+            if fetched.has_room(&sheet, Allowance::Fetches, ledger) || self.copies.books.values().any(is_next_under_a_seal) {
+                fetched.add(&sheet);
+                self.keep(sheet);
+            }
+        }
+        // A copy whose request has been answered, by whomever, may ask for more at once.
+        let is_new = |id: &SheetId| self.store.place(id).is_some_and(|place| place as usize >= sheets_before);
+        for copy in self.copies.books.values_mut() {
+            if copy.ids.get(copy.places.len()).is_some_and(is_new) {
+                copy.fetch_retry = Retry::default();
+            }
+        }
+    }
+
+    /// Moves every copy on, and asks for what it still lacks.
+    pub(crate) fn complete_copies(&mut self, ledger: &Ledger) {
+        let (is_urgent, everyone) = (self.sealing.closed || self.recovery.is_some(), self.peers(ledger));
+        let Copies { books, searches, peers } = &mut self.copies;
+        let mut requests = Vec::new();
+        for (&book, copy) in books {
+            copy.catch_up(&self.store, ledger);
+            let limit = copy.claimed.min(copy.places.len() + MAX_LEAD_IDS);
+            if copy.ids.len() < limit && copy.page_retry.is_due(self.ticks) {
+                requests.push((book.author, Message::WantPage { book, start: copy.ids.len() as u32 }));
+            }
+            let Some(ids) = copy.missing(is_urgent, &self.store, self.ticks) else { continue };
+            for source in everyone.clone().filter(|&peer| copy.logged || peer == book.author) {
+                let asked_for = &mut peers.entry(source).or_default().asked_for;
+                if asked_for.len() > MAX_LEAD_IDS {
+                    asked_for.clear();
+                }
+                asked_for.extend(&ids);
+                requests.push((source, Message::WantSheets(ids.clone())));
+            }
+        }
+        for (&book, Search { target, lists }) in searches {
+            for (&source, (list, retry)) in lists {
+                if list.len() < target.sheets as usize && retry.is_due(self.ticks) {
+                    requests.push((source, Message::WantPage { book, start: list.len() as u32 }));
+                }
+            }
+        }
+        requests.into_iter().for_each(|(to, request)| self.send(to, request));
+    }
+}
+
+fn page(book: BookName, list: &[SheetId], start: usize) -> Message {
+    let ids = list[start..].iter().take(PAGE_IDS).copied().collect();
+    Message::Page { book, start: start as u32, ids, sheets: list.len() as u32 }
+}

@@ -1,0 +1,247 @@
+//! One operator's part in taking the bids of one shard of one window: from a sheet to the agreed set.
+//!
+//! 1. **Receipts** (`receipts.rs`). A checked sheet goes into this operator's *book*, then to disk, and only
+//!    then gets a receipt.
+//! 2. **Copies** (`copies.rs`). Each operator follows the other books as they grow, and fetches any sheet
+//!    that it lacks, so that the close finds next to nothing left to do.
+//! 3. **The seal** (`sealing.rs`). At the close the book stops growing. Once four peers have signed that they
+//!    hold all of it, its seal goes to the log. The first five seals there make the agreed set.
+//! 4. **Coming back** (`recovery.rs`). After a restart the disk may be old or empty, so the operator adds
+//!    five peers' books to its own before it signs anything.
+//!
+//! An [`Intake`] does no I/O and reads no clock. Its driver feeds it sheets, messages, ticks and changes of
+//! the ledger, and after each of those:
+//!
+//! - takes [`Intake::effects`] and carries them out, as best it can: anything that is lost is sent again;
+//! - unless a commit is under way, takes [`Intake::commit`], appends its records to the window's journal,
+//!   syncs if there were any, and hands it back to [`Intake::committed`].
+//!
+//! Whatever promises that something is on disk rides on a [`Commit`], so it cannot get ahead of the sync.
+
+mod copies;
+mod messages;
+mod receipts;
+mod recovery;
+mod sealing;
+mod store;
+#[cfg(test)]
+mod tests;
+
+pub use messages::{BookName, Message, Report};
+pub use recovery::Start;
+pub use sealing::AgreedSet;
+
+use bulkhead_primitives::{OperatorId, Party, SecretKey, Shard, codec};
+use bulkhead_protocol::{
+    bidder::Reply,
+    incarnation::{Life, Scope},
+    ledger::Ledger,
+    seal::HeldSeal,
+    sheet::{CheckedSheet, SheetId},
+};
+use bytes::Bytes;
+use copies::Copies;
+use messages::Record;
+use rand_core::CryptoRng;
+use receipts::Waiting;
+use recovery::Recovery;
+use sealing::Sealing;
+use std::{mem, time::Duration};
+use store::{Book, Store};
+
+/// How often the driver calls [`Intake::tick`].
+pub const TICK: Duration = Duration::from_millis(100);
+/// How many ticks pass before something unanswered is sent again.
+const RETRY_TICKS: u64 = 3;
+
+/// Who is taking bids, and for what.
+#[derive(Clone)]
+pub struct Desk {
+    pub shard: Shard,
+    pub me: OperatorId,
+    pub key: SecretKey,
+    /// This process's life in the shard, which the log has already ordered.
+    pub life: Life,
+}
+
+pub enum Effect {
+    ToPeer(OperatorId, Message),
+    ToBidder(Party, Reply),
+    ToLog(HeldSeal),
+    /// Once, after a restart: this disk again has all that the operator answers for in this window.
+    Recovered,
+    /// Once, when the log has fixed the window in every shard and all of this shard's sheets are here.
+    Agreed(AgreedSet),
+}
+
+/// Records for the journal, and what must wait until they are synced.
+#[derive(Default)]
+pub struct Commit {
+    records: Vec<Bytes>,
+    book_sheets: usize,
+    receipts: Vec<(Party, SheetId)>,
+    effects: Vec<Effect>,
+}
+
+impl Commit {
+    pub fn records(&self) -> &[Bytes] {
+        &self.records
+    }
+
+    fn write(&mut self, record: &Record) {
+        self.records.push(codec::encode(record));
+    }
+}
+
+pub struct Intake {
+    desk: Desk,
+    store: Store,
+    book: Book,
+    copies: Copies,
+    waiting: Waiting,
+    sealing: Sealing,
+    /// `None` once the operator may sign.
+    recovery: Option<Recovery>,
+    next_commit: Commit,
+    effects: Vec<Effect>,
+    ticks: u64,
+}
+
+impl Intake {
+    /// Opens a window's intake on whatever its journal holds. The ledger must know the window.
+    pub fn open(desk: Desk, start: Start, journal: &[Bytes], ledger: &Ledger) -> Result<Self, codec::Malformed> {
+        let mut intake = Self {
+            desk,
+            store: Store::default(),
+            book: Book::default(),
+            copies: Copies::default(),
+            waiting: Waiting::default(),
+            sealing: Sealing::default(),
+            recovery: Recovery::after(start),
+            next_commit: Commit::default(),
+            effects: Vec::new(),
+            ticks: 0,
+        };
+        for record in journal {
+            intake.replay(codec::decode(record)?, ledger).ok_or(codec::Malformed)?;
+        }
+        intake.book.journaled = intake.book.len();
+        intake.book.synced = intake.book.len();
+        intake.ledger_changed(ledger);
+        intake.ask_for_reports(ledger);
+        Ok(intake)
+    }
+
+    fn replay(&mut self, record: Record, ledger: &Ledger) -> Option<()> {
+        match record {
+            Record::Sheet(sheet) => {
+                self.store.insert(CheckedSheet::from_own_disk(*sheet, ledger.roster().genesis()));
+            }
+            Record::Book(places) => {
+                for place in places {
+                    self.book.push(place, self.store.sheets().get(place as usize)?);
+                }
+            }
+            Record::Copy { book, start, places } => self.copies.replay(book, start, &places, &self.store)?,
+        }
+        Some(())
+    }
+
+    /// Every sheet that this operator holds, whether or not it will count. The list only grows.
+    pub fn sheets(&self) -> &[CheckedSheet] {
+        self.store.sheets()
+    }
+
+    /// A message from a counterpart, whose link is authenticated.
+    pub fn receive(&mut self, from: OperatorId, message: Message, ledger: &Ledger, random: &mut impl CryptoRng) {
+        if from == self.desk.me || !ledger.roster().committee().contains(from) {
+            return;
+        }
+        match message {
+            Message::Page { book, start, ids, sheets } => self.take_page(from, book, start, &ids, sheets, ledger),
+            Message::WantPage { book, start } => self.serve_page(from, book, start),
+            Message::Sheets(sheets) => self.take_sheets(from, sheets, ledger, random),
+            Message::WantSheets(ids) => self.serve_sheets(from, &ids),
+            Message::Sealed(seal) => self.take_seal(from, seal, ledger),
+            Message::Held(hold) => self.take_hold(from, hold, ledger),
+            Message::WantReport { life } => self.serve_report(from, life, ledger),
+            Message::Report(report) => self.take_report(from, report, ledger),
+        }
+        self.advance(ledger);
+    }
+
+    /// To be called when the log has taken a seal of this window, or an incarnation in this shard.
+    pub fn ledger_changed(&mut self, ledger: &Ledger) {
+        self.follow_ledger(ledger);
+        if !ledger.seals(self.desk.shard).is_empty() {
+            self.sealing.closed = true;
+        }
+        self.advance(ledger);
+    }
+
+    pub fn tick(&mut self, ledger: &Ledger) {
+        self.ticks += 1;
+        self.announce_book(ledger);
+        self.copies.tick(&mut self.next_commit);
+        if self.ticks.is_multiple_of(RETRY_TICKS) {
+            self.press_seal(ledger);
+            self.ask_for_reports(ledger);
+        }
+        self.advance(ledger);
+    }
+
+    pub fn effects(&mut self) -> Vec<Effect> {
+        mem::take(&mut self.effects)
+    }
+
+    /// The next group commit, if anything waits for one. One at a time.
+    pub fn commit(&mut self) -> Option<Commit> {
+        let Self { book, next_commit: commit, .. } = self;
+        if book.journaled < book.len() {
+            commit.write(&Record::Book(book.places[book.journaled..].to_vec()));
+            book.journaled = book.len();
+        }
+        commit.book_sheets = book.len();
+        let is_empty = commit.records.is_empty() && commit.receipts.is_empty() && commit.effects.is_empty();
+        (!is_empty).then(|| mem::take(commit))
+    }
+
+    /// The commit's records, and all before them, are synced.
+    pub fn committed(&mut self, commit: Commit, ledger: &Ledger) {
+        self.book.synced = commit.book_sheets;
+        self.give_receipts(commit.receipts, ledger);
+        self.effects.extend(commit.effects);
+        self.advance(ledger);
+    }
+
+    /// Does whatever has become possible.
+    fn advance(&mut self, ledger: &Ledger) {
+        self.complete_copies(ledger);
+        self.finish_recovery(ledger);
+        if self.recovery.is_none() {
+            self.seal_and_hold(ledger);
+            self.settle(ledger);
+        }
+    }
+
+    /// The sheet's place in the store, to which it is added if it is new.
+    fn keep(&mut self, sheet: CheckedSheet) -> u32 {
+        self.store.place(&sheet.id()).unwrap_or_else(|| {
+            self.next_commit.write(&Record::Sheet(Box::new((*sheet).clone())));
+            self.store.insert(sheet)
+        })
+    }
+
+    fn send(&mut self, to: OperatorId, message: Message) {
+        self.effects.push(Effect::ToPeer(to, message));
+    }
+
+    fn peers(&self, ledger: &Ledger) -> impl Iterator<Item = OperatorId> + Clone + use<> {
+        ledger.roster().committee().peers(self.desk.me)
+    }
+
+    /// The book that an operator is keeping now, as far as the log knows.
+    fn book_of(&self, author: OperatorId, ledger: &Ledger) -> BookName {
+        BookName { author, life: ledger.life(Scope::of(self.desk.shard), author) }
+    }
+}

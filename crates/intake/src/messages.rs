@@ -1,0 +1,54 @@
+//! What counterparts send each other, and what goes into the journal.
+
+use bulkhead_primitives::{OperatorId, Signed};
+use bulkhead_protocol::{
+    incarnation::Life,
+    seal::{Hold, Seal},
+    sheet::{Sheet, SheetId},
+};
+use serde::{Deserialize, Serialize};
+
+/// An operator starts a new book in each life, so an old disk cannot make a book fork.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct BookName {
+    pub author: OperatorId,
+    pub life: Life,
+}
+
+/// Only a hold is signed. The rest is believed as far as its sender is, or is checked against a seal.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Message {
+    /// Part of a book that is `sheets` long so far.
+    Page { book: BookName, start: u32, ids: Vec<SheetId>, sheets: u32 },
+    WantPage { book: BookName, start: u32 },
+    Sheets(Vec<Sheet>),
+    WantSheets(Vec<SheetId>),
+    /// "I have closed. Tell me once you hold my book."
+    Sealed(Seal),
+    Held(Signed<Hold>),
+    /// "I have restarted, and this is my new life."
+    WantReport { life: Life },
+    Report(Report),
+}
+
+/// "Any receipt that I have given without showing your new life is for a sheet in this much of my book."
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    pub your_life: Life,
+    pub my_life: Life,
+    pub my_sheets: u32,
+    /// The sender lost its own disk and has not caught up, so its book may lack anything.
+    pub rebuilding: bool,
+    /// How long the sender last saw the asker's previous book to be.
+    pub your_sheets: u32,
+}
+
+/// A sheet's *place* is its position among the journal's sheets.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Record {
+    Sheet(Box<Sheet>),
+    /// More of this operator's own book.
+    Book(Vec<u32>),
+    /// Replaces the copy of a book from `start` on.
+    Copy { book: BookName, start: u32, places: Vec<u32> },
+}

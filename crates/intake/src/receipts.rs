@@ -1,0 +1,134 @@
+//! Answering bidders.
+//!
+//! Before the close, a receipt says that a sheet is in our book and on our disk. From the close on we say
+//! nothing until the log has fixed the set, and then give a receipt or a refusal that is final.
+
+use crate::{Effect, Intake, store::Allowance};
+use bulkhead_primitives::Party;
+use bulkhead_protocol::{
+    bidder::Reply,
+    incarnation::Scope,
+    ledger::Ledger,
+    receipt::{Basis, Receipt},
+    sheet::{CheckedSheet, InspectedSheet, Refusal, SheetId},
+};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// A party with more sheets than this awaiting a verdict has to ask again.
+const MAX_WAITING_SHEETS: usize = 4096;
+
+/// The sheets whose senders are owed a verdict.
+#[derive(Default)]
+pub(crate) struct Waiting(BTreeMap<Party, BTreeSet<SheetId>>);
+
+impl Waiting {
+    fn add(&mut self, party: Party, id: SheetId) {
+        let sheets = self.0.entry(party).or_default();
+        if sheets.len() < MAX_WAITING_SHEETS {
+            sheets.insert(id);
+        }
+    }
+}
+
+impl Intake {
+    /// Takes sheets of this shard from their own party. Returns those that are worth checking the signature
+    /// of, which then go to [`Intake::accept`].
+    pub fn offer(&mut self, sheets: Vec<InspectedSheet>, ledger: &Ledger) -> Vec<InspectedSheet> {
+        let mut unchecked = Vec::new();
+        for sheet in sheets {
+            match self.store.place(&sheet.id()) {
+                _ if !self.is_receipting() => self.put_off(sheet.party(), sheet.id()),
+                Some(place) => self.enter(self.store.at(place).clone(), ledger),
+                None => unchecked.push(sheet),
+            }
+        }
+        self.give_verdicts(ledger);
+        unchecked
+    }
+
+    pub fn accept(&mut self, sheets: impl IntoIterator<Item = CheckedSheet>, ledger: &Ledger) {
+        for sheet in sheets {
+            match self.is_receipting() {
+                true => self.enter(sheet, ledger),
+                false => self.put_off(sheet.header.party, sheet.id()),
+            }
+        }
+        self.give_verdicts(ledger);
+    }
+
+    fn is_receipting(&self) -> bool {
+        self.recovery.is_none() && !self.sealing.closed
+    }
+
+    fn put_off(&mut self, party: Party, id: SheetId) {
+        self.waiting.add(party, id);
+        if !self.sealing.closed {
+            self.refuse(party, vec![id], Refusal::NotReady);
+        }
+    }
+
+    fn enter(&mut self, sheet: CheckedSheet, ledger: &Ledger) {
+        let (party, id) = (sheet.header.party, sheet.id());
+        if !self.store.place(&id).is_some_and(|place| self.book.members.contains(place)) {
+            if let Some(reason) = self.objection(&sheet, ledger) {
+                // Another operator may take the sheet all the same, and then its sender must hear of it.
+                self.waiting.add(party, id);
+                return self.refuse(party, vec![id], reason);
+            }
+            let place = self.keep(sheet);
+            self.book.push(place, self.store.at(place));
+        }
+        self.next_commit.receipts.push((party, id));
+    }
+
+    fn objection(&self, sheet: &CheckedSheet, ledger: &Ledger) -> Option<Refusal> {
+        let deployment = ledger.deployment(self.desk.shard.window.deployment);
+        let admission = deployment.and_then(|deployment| deployment.admission(sheet.header.party));
+        if sheet.header.shard != self.desk.shard {
+            Some(Refusal::Malformed)
+        } else if admission.is_none_or(|admission| admission.until_round.is_some()) {
+            Some(Refusal::Revoked)
+        } else if !self.book.usage.has_room(sheet, Allowance::Receipts, ledger) {
+            Some(Refusal::OverQuota)
+        } else {
+            None
+        }
+    }
+
+    /// For sheets that are in the book and synced. The lives shown are those known now, at the signing.
+    pub(crate) fn give_receipts(&mut self, sheets: Vec<(Party, SheetId)>, ledger: &Ledger) {
+        let incarnation = |operator| ledger.incarnation(Scope::of(self.desk.shard), operator).cloned();
+        let seen = ledger.roster().committee().operators().filter_map(incarnation).collect();
+        self.issue(sheets, Basis::Book { life: self.desk.life, seen }, ledger);
+    }
+
+    pub(crate) fn give_verdicts(&mut self, ledger: &Ledger) {
+        if self.sealing.counted.is_none() {
+            return;
+        }
+        let mut saved = Vec::new();
+        for (party, sheets) in std::mem::take(&mut self.waiting.0) {
+            let (counted, late): (Vec<_>, Vec<_>) = sheets.into_iter().partition(|id| self.is_counted(id));
+            saved.extend(counted.into_iter().map(|id| (party, id)));
+            if !late.is_empty() {
+                self.refuse(party, late, Refusal::Late);
+            }
+        }
+        self.issue(saved, Basis::AgreedSet, ledger);
+    }
+
+    fn is_counted(&self, id: &SheetId) -> bool {
+        self.store.place(id).zip(self.sealing.counted.as_ref()).is_some_and(|(place, set)| set.contains(place))
+    }
+
+    fn issue(&mut self, sheets: Vec<(Party, SheetId)>, basis: Basis, ledger: &Ledger) {
+        let signer = (ledger.roster(), self.desk.me, &self.desk.key);
+        for (party, receipt) in Receipt::issue(sheets, self.desk.shard, basis, signer) {
+            self.effects.push(Effect::ToBidder(party, Reply::Receipt(Box::new(receipt))));
+        }
+    }
+
+    fn refuse(&mut self, party: Party, sheets: Vec<SheetId>, reason: Refusal) {
+        self.effects.push(Effect::ToBidder(party, Reply::Refused { sheets, reason }));
+    }
+}

@@ -1,0 +1,124 @@
+//! Coming back after a restart, on a disk that may be old or empty.
+//!
+//! Suppose that a sheet is saved with a receipt from our earlier life. Four of our six peers gave the others.
+//! We hear from five, so from three of the four, and one of those at least is honest. Its receipt does not
+//! show our new life, or ours would not have counted. So it signed before it reported to us, and the sheet is
+//! in the part of its book that we now add to ours.
+//!
+//! We also take the books of the seals in the log, since we may have been among their holders.
+
+use crate::{BookName, Effect, Intake, Message, Report, TICK, store::Allowance};
+use bulkhead_primitives::OperatorId;
+use bulkhead_protocol::{incarnation::Life, ledger::Ledger};
+use std::{collections::BTreeMap, time::Duration};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Start {
+    /// The window opened during this life, so no earlier one can have promised anything.
+    Fresh,
+    /// The disk seems whole. After `grace`, four peers will do instead of five, unless one of them shows
+    /// that the disk is old. If it is old all the same, this operator is one of the two that may be faulty.
+    Restarted { grace: Option<Duration> },
+    /// The disk is known to lack something.
+    Rebuilding,
+}
+
+pub(crate) struct Recovery {
+    start: Start,
+    reports: BTreeMap<OperatorId, Report>,
+}
+
+impl Recovery {
+    pub fn after(start: Start) -> Option<Self> {
+        (start != Start::Fresh).then(|| Self { start, reports: BTreeMap::new() })
+    }
+}
+
+impl Intake {
+    pub fn is_recovering(&self) -> bool {
+        self.recovery.is_some()
+    }
+
+    pub(crate) fn ask_for_reports(&mut self, ledger: &Ledger) {
+        let Some(recovery) = &self.recovery else { return };
+        let is_silent = |peer: &OperatorId| {
+            let life = self.book_of(*peer, ledger).life;
+            recovery.reports.get(peer).is_none_or(|report| report.rebuilding || report.my_life != life)
+        };
+        for peer in self.peers(ledger).filter(is_silent).collect::<Vec<_>>() {
+            self.send(peer, Message::WantReport { life: self.desk.life });
+        }
+    }
+
+    /// Answers only once the log has shown us the asker's new life, which all our later receipts then show.
+    pub(crate) fn serve_report(&mut self, to: OperatorId, life: Life, ledger: &Ledger) {
+        let book = self.book_of(to, ledger);
+        if book.life == life {
+            let report = Report {
+                your_life: life,
+                my_life: self.desk.life,
+                my_sheets: self.book.len() as u32,
+                rebuilding: self.recovery.as_ref().is_some_and(|recovery| recovery.start == Start::Rebuilding),
+                your_sheets: self.copies.sheets_before(book),
+            };
+            self.next_commit.effects.push(Effect::ToPeer(to, Message::Report(report)));
+        }
+    }
+
+    pub(crate) fn take_report(&mut self, from: OperatorId, report: Report, ledger: &Ledger) {
+        let book = self.book_of(from, ledger);
+        if let Some(recovery) = &mut self.recovery
+            && (report.your_life, report.my_life) == (self.desk.life, book.life)
+        {
+            recovery.reports.insert(from, report);
+            self.copies.expect(book, report.my_sheets);
+        }
+    }
+
+    pub(crate) fn finish_recovery(&mut self, ledger: &Ledger) {
+        let Some(recovery) = &self.recovery else { return };
+        if self.sealed_books(ledger).is_none() {
+            return;
+        }
+        let Some(path) = self.grounds_to_go_on(recovery, ledger) else { return };
+        tracing::info!(path, shard = %self.desk.shard, "recovered a shard's intake");
+
+        for &place in self.copies.all().flat_map(|copy| &copy.places) {
+            let sheet = self.store.at(place);
+            if !self.book.members.contains(place) && self.book.usage.has_room(sheet, Allowance::Book, ledger) {
+                self.book.push(place, sheet);
+            }
+        }
+        self.copies.journal(&mut self.next_commit);
+        self.next_commit.effects.push(Effect::Recovered);
+        self.recovery = None;
+    }
+
+    /// Why we have heard enough, if we have.
+    fn grounds_to_go_on(&self, recovery: &Recovery, ledger: &Ledger) -> Option<&'static str> {
+        let committee = ledger.roster().committee();
+        let is_copied = |(author, report): &(&OperatorId, &Report)| {
+            let copy = self.copies.get(BookName { author: **author, life: report.my_life });
+            copy.is_some_and(|copy| copy.holds(report.my_sheets))
+        };
+        let copied = || recovery.reports.iter().filter(is_copied).map(|(_, report)| report);
+        let whole = copied().filter(|report| !report.rebuilding).count();
+
+        let waited = TICK.saturating_mul(self.ticks.try_into().unwrap_or(u32::MAX));
+        let is_grace_over = matches!(recovery.start, Start::Restarted { grace: Some(grace) } if waited >= grace);
+        let is_disk_old = recovery.reports.values().any(|report| report.your_sheets as usize > self.book.len());
+
+        if self.is_fixed(ledger) {
+            Some("intake-from-seals")
+        } else if whole >= committee.quorum() {
+            Some("intake-from-quorum")
+        } else if copied().count() + 1 == committee.size() {
+            // Everybody has told us all that they have, so waiting could bring nothing more.
+            Some("intake-from-everyone")
+        } else if is_grace_over && !is_disk_old && whole + 1 >= committee.quorum() {
+            Some("intake-after-grace")
+        } else {
+            None
+        }
+    }
+}

@@ -1,0 +1,183 @@
+//! From the close to the agreed set.
+//!
+//! Closing writes nothing to disk. If this process dies, its seal is either in the log before its next life
+//! begins, and that life then gives no receipts, or it is refused for ever, and the next life seals anew.
+
+use crate::{BookName, Effect, Intake, Message, copies::starts_with, store::Places};
+use bulkhead_primitives::{OperatorId, Shard, Signed};
+use bulkhead_protocol::{
+    ledger::{Ledger, Stand},
+    seal::{Extent, HeldSeal, Hold, Seal},
+    sheet::CheckedSheet,
+};
+use std::collections::BTreeMap;
+
+/// A shard's inputs, which the log has fixed in every shard of the window. Nothing may be computed on a bid
+/// that does not come from one of these.
+#[non_exhaustive]
+pub struct AgreedSet {
+    pub shard: Shard,
+    /// In the order of the log.
+    pub seals: Vec<Signed<Seal>>,
+    /// For each seal, its sheets in order, as places in [`Intake::sheets`].
+    pub books: Vec<Vec<u32>>,
+    /// The union, each with its place. The order differs from one operator to the next.
+    pub sheets: Vec<(u32, CheckedSheet)>,
+}
+
+#[derive(Default)]
+pub(crate) struct Sealing {
+    pub closed: bool,
+    own: Option<Signed<Seal>>,
+    holds: BTreeMap<OperatorId, Signed<Hold>>,
+    claims: BTreeMap<OperatorId, Claim>,
+    /// The agreed set of this shard, once it is fixed and all here.
+    pub counted: Option<Places>,
+    handed_over: bool,
+}
+
+/// A peer's request that we hold its book.
+struct Claim {
+    seal: Seal,
+    answer: Answer,
+}
+
+enum Answer {
+    NotYet,
+    Held(Signed<Hold>),
+    Never,
+}
+
+impl Intake {
+    /// Stops giving receipts: the window's time has come, by this operator's clock or its administrator.
+    pub fn close(&mut self, ledger: &Ledger) {
+        self.sealing.closed = true;
+        self.advance(ledger);
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.sealing.closed
+    }
+
+    pub(crate) fn take_seal(&mut self, from: OperatorId, seal: Seal, ledger: &Ledger) {
+        let book = self.book_of(from, ledger);
+        if (seal.shard, seal.life) != (self.desk.shard, book.life) {
+            return;
+        }
+        match self.sealing.claims.get(&from).filter(|claim| claim.seal.life == seal.life) {
+            Some(Claim { answer: Answer::Held(hold), .. }) => self.send_hold(from, hold.clone()),
+            Some(_) => {}
+            None => {
+                self.copies.expect(book, seal.book.sheets);
+                self.sealing.claims.insert(from, Claim { seal, answer: Answer::NotYet });
+            }
+        }
+        self.sealing.closed |= self.sealing.claims.len() >= ledger.roster().committee().witnesses();
+    }
+
+    pub(crate) fn take_hold(&mut self, from: OperatorId, hold: Signed<Hold>, ledger: &Ledger) {
+        let Some(own) = &self.sealing.own else { return };
+        let expected = Hold { author: self.desk.me, seal: own.statement, life: self.book_of(from, ledger).life };
+        let is_needed = self.held_seal(ledger).is_none() && self.sealing.holds.get(&from) != Some(&hold);
+        if is_needed && hold.signer == from && hold.statement == expected && hold.verify(ledger.roster()) {
+            self.sealing.holds.insert(from, hold);
+            self.effects.extend(self.held_seal(ledger).map(Effect::ToLog));
+        }
+    }
+
+    /// We hold no book before we have closed ourselves, so two cheaters cannot get a seal in early.
+    pub(crate) fn seal_and_hold(&mut self, ledger: &Ledger) {
+        if !self.sealing.closed || self.is_fixed(ledger) {
+            return;
+        }
+        if self.sealing.own.is_none() && self.book.synced == self.book.len() && self.is_seal_wanted(ledger) {
+            let seal = Seal { shard: self.desk.shard, life: self.desk.life, book: Extent::of(&self.book.ids) };
+            self.sealing.own = Some(Signed::new(seal, ledger.roster(), self.desk.me, &self.desk.key));
+            self.announce_book(ledger);
+            self.press_seal(ledger);
+        }
+        self.peers(ledger).for_each(|author| self.try_to_hold(author, ledger));
+    }
+
+    fn try_to_hold(&mut self, author: OperatorId, ledger: &Ledger) {
+        let Some(Claim { seal, answer: answer @ Answer::NotYet }) = self.sealing.claims.get_mut(&author) else {
+            return;
+        };
+        let book = BookName { author, life: seal.life };
+        let Some(copy) = self.copies.get_mut(book).filter(|copy| copy.holds(seal.book.sheets)) else { return };
+        if !starts_with(&copy.ids, seal.book) {
+            *answer = Answer::Never;
+            return;
+        }
+        copy.journal(book, &mut self.next_commit);
+        let hold = Hold { author, seal: *seal, life: self.desk.life };
+        let hold = Signed::new(hold, ledger.roster(), self.desk.me, &self.desk.key);
+        *answer = Answer::Held(hold.clone());
+        self.send_hold(author, hold);
+    }
+
+    fn send_hold(&mut self, author: OperatorId, hold: Signed<Hold>) {
+        self.next_commit.effects.push(Effect::ToPeer(author, Message::Held(hold)));
+    }
+
+    /// Pushes our seal towards the log, for as long as it is wanted there.
+    pub(crate) fn press_seal(&mut self, ledger: &Ledger) {
+        let Some(seal) = self.sealing.own.as_ref().map(|own| own.statement) else { return };
+        if !self.is_seal_wanted(ledger) {
+            return;
+        }
+        // Even a peer whose hold we have no need of may need to learn that we have closed.
+        self.peers(ledger).for_each(|peer| self.send(peer, Message::Sealed(seal)));
+        self.effects.extend(self.held_seal(ledger).map(Effect::ToLog));
+    }
+
+    fn held_seal(&self, ledger: &Ledger) -> Option<HeldSeal> {
+        let needed = ledger.roster().committee().quorum() - 1;
+        let is_current = |hold: &&Signed<Hold>| hold.statement.life == self.book_of(hold.signer, ledger).life;
+        let holds: Vec<_> = self.sealing.holds.values().filter(is_current).take(needed).cloned().collect();
+        self.sealing.own.clone().filter(|_| holds.len() == needed).map(|seal| HeldSeal { seal, holds })
+    }
+
+    fn is_seal_wanted(&self, ledger: &Ledger) -> bool {
+        !self.is_fixed(ledger) && ledger.seals(self.desk.shard).iter().all(|seal| seal.signer != self.desk.me)
+    }
+
+    /// Whether the log has all of this shard's seals.
+    pub(crate) fn is_fixed(&self, ledger: &Ledger) -> bool {
+        let Shard { window, .. } = self.desk.shard;
+        ledger.seals(self.desk.shard).len() == ledger.roster().committee().quorum()
+            || ledger.deployment(window.deployment).is_some_and(|it| it.stand(window) == Stand::Forgotten)
+    }
+
+    /// The book of each seal in the log, if we hold them all.
+    pub(crate) fn sealed_books(&self, ledger: &Ledger) -> Option<Vec<&[u32]>> {
+        let places = |seal: &Signed<Seal>| {
+            let copy = self.copies.get(BookName { author: seal.signer, life: seal.statement.life })?;
+            copy.is_whole().then_some(copy.places.as_slice())
+        };
+        ledger.seals(self.desk.shard).iter().map(places).collect()
+    }
+
+    /// Gives the bidders their verdicts once this shard is fixed, and hands the set over once all shards are.
+    pub(crate) fn settle(&mut self, ledger: &Ledger) {
+        let (shard, quorum) = (self.desk.shard, ledger.roster().committee().quorum());
+        if self.sealing.handed_over {
+            return;
+        }
+        let Some(books) = self.sealed_books(ledger).filter(|books| books.len() == quorum) else { return };
+        let is_agreed = ledger.deployment(shard.window.deployment).map(|it| it.stand(shard.window)) == Some(Stand::Agreed);
+        if self.sealing.counted.is_some() && !is_agreed {
+            return;
+        }
+
+        let mut counted = Places::default();
+        let union = books.iter().copied().flatten().filter(|&&place| counted.insert(place));
+        let sheets = union.map(|&place| (place, self.store.at(place).clone())).collect();
+        if is_agreed {
+            let (seals, books) = (ledger.seals(shard).to_vec(), books.into_iter().map(Vec::from).collect());
+            self.effects.push(Effect::Agreed(AgreedSet { shard, seals, books, sheets }));
+        }
+        (self.sealing.counted, self.sealing.handed_over) = (Some(counted), is_agreed);
+        self.give_verdicts(ledger);
+    }
+}
