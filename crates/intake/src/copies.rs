@@ -220,7 +220,8 @@ impl Intake {
     /// Looks for the book of each new seal, and drops the books that can no longer be sealed.
     pub(crate) fn follow_ledger(&mut self, ledger: &Ledger) {
         for seal in ledger.seals(self.desk.shard) {
-            let (book, target) = (BookName { author: seal.signer, life: seal.statement.life }, seal.statement.book);
+            let (book, target) =
+                (BookName { author: seal.signer, life: seal.statement.life }, seal.statement.book);
             let copy = self.copies.books.entry(book).or_default();
             if copy.logged || self.copies.searches.contains_key(&book) {
                 continue;
@@ -238,7 +239,8 @@ impl Intake {
             }
         }
 
-        let current: Vec<_> = ledger.roster().committee().operators().map(|it| self.book_of(it, ledger)).collect();
+        let current: Vec<_> =
+            ledger.roster().committee().operators().map(|it| self.book_of(it, ledger)).collect();
         let Copies { books, searches, peers } = &mut self.copies;
         books.retain(|book, copy| {
             if !current.contains(book) {
@@ -260,7 +262,9 @@ impl Intake {
 
     pub(crate) fn serve_page(&mut self, to: OperatorId, book: BookName, start: u32) {
         let list = match self.copies.get(book) {
-            _ if (book.author, book.life) == (self.desk.me, self.desk.life) => &self.book.ids[..self.book.synced],
+            _ if (book.author, book.life) == (self.desk.me, self.desk.life) => {
+                &self.book.ids[..self.book.synced]
+            }
             Some(copy) if copy.logged => &copy.ids,
             _ => return,
         };
@@ -338,8 +342,11 @@ impl Intake {
         let sheets_before = self.store.sheets().len();
         for sheet in InspectedSheet::verify_all(wanted.collect(), random).into_iter().flatten() {
             let fetched = &mut self.copies.peers.entry(from).or_default().fetched;
-            let is_next_under_a_seal = |copy: &Copy| copy.logged && copy.ids.get(copy.places.len()) == Some(&sheet.id());
-            if fetched.has_room(&sheet, Allowance::Fetches, ledger) || self.copies.books.values().any(is_next_under_a_seal) {
+            let is_next_under_a_seal =
+                |copy: &Copy| copy.logged && copy.ids.get(copy.places.len()) == Some(&sheet.id());
+            if fetched.has_room(&sheet, Allowance::Fetches, ledger)
+                || self.copies.books.values().any(is_next_under_a_seal)
+            {
                 fetched.add(&sheet);
                 self.keep(sheet);
             }

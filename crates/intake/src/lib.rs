@@ -109,7 +109,12 @@ pub struct Intake {
 
 impl Intake {
     /// Opens a window's intake on whatever its journal holds. The ledger must know the window.
-    pub fn open(desk: Desk, start: Start, journal: &[Bytes], ledger: &Ledger) -> Result<Self, codec::Malformed> {
+    pub fn open(
+        desk: Desk,
+        start: Start,
+        journal: &[Bytes],
+        ledger: &Ledger,
+    ) -> Result<Self, codec::Malformed> {
         let mut intake = Self {
             desk,
             store: Store::default(),
@@ -153,12 +158,20 @@ impl Intake {
     }
 
     /// A message from a counterpart, whose link is authenticated.
-    pub fn receive(&mut self, from: OperatorId, message: Message, ledger: &Ledger, random: &mut impl CryptoRng) {
+    pub fn receive(
+        &mut self,
+        from: OperatorId,
+        message: Message,
+        ledger: &Ledger,
+        random: &mut impl CryptoRng,
+    ) {
         if from == self.desk.me || !ledger.roster().committee().contains(from) {
             return;
         }
         match message {
-            Message::Page { book, start, ids, sheets } => self.take_page(from, book, start, &ids, sheets, ledger),
+            Message::Page { book, start, ids, sheets } => {
+                self.take_page(from, book, start, &ids, sheets, ledger)
+            }
             Message::WantPage { book, start } => self.serve_page(from, book, start),
             Message::Sheets(sheets) => self.take_sheets(from, sheets, ledger, random),
             Message::WantSheets(ids) => self.serve_sheets(from, &ids),

@@ -19,15 +19,25 @@ pub struct BookName {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
     /// Part of a book that is `sheets` long so far.
-    Page { book: BookName, start: u32, ids: Vec<SheetId>, sheets: u32 },
-    WantPage { book: BookName, start: u32 },
+    Page {
+        book: BookName,
+        start: u32,
+        ids: Vec<SheetId>,
+        sheets: u32,
+    },
+    WantPage {
+        book: BookName,
+        start: u32,
+    },
     Sheets(Vec<Sheet>),
     WantSheets(Vec<SheetId>),
     /// "I have closed. Tell me once you hold my book."
     Sealed(Seal),
     Held(Signed<Hold>),
     /// "I have restarted, and this is my new life."
-    WantReport { life: Life },
+    WantReport {
+        life: Life,
+    },
     Report(Report),
 }
 
@@ -50,5 +60,9 @@ pub(crate) enum Record {
     /// More of this operator's own book.
     Book(Vec<u32>),
     /// Replaces the copy of a book from `start` on.
-    Copy { book: BookName, start: u32, places: Vec<u32> },
+    Copy {
+        book: BookName,
+        start: u32,
+        places: Vec<u32>,
+    },
 }

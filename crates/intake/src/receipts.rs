@@ -118,7 +118,10 @@ impl Intake {
     }
 
     fn is_counted(&self, id: &SheetId) -> bool {
-        self.store.place(id).zip(self.sealing.counted.as_ref()).is_some_and(|(place, set)| set.contains(place))
+        self.store
+            .place(id)
+            .zip(self.sealing.counted.as_ref())
+            .is_some_and(|(place, set)| set.contains(place))
     }
 
     fn issue(&mut self, sheets: Vec<(Party, SheetId)>, basis: Basis, ledger: &Ledger) {

@@ -58,7 +58,10 @@ impl Intake {
                 your_life: life,
                 my_life: self.desk.life,
                 my_sheets: self.book.len() as u32,
-                rebuilding: self.recovery.as_ref().is_some_and(|recovery| recovery.start == Start::Rebuilding),
+                rebuilding: self
+                    .recovery
+                    .as_ref()
+                    .is_some_and(|recovery| recovery.start == Start::Rebuilding),
                 your_sheets: self.copies.sheets_before(book),
             };
             self.next_commit.effects.push(Effect::ToPeer(to, Message::Report(report)));
@@ -85,7 +88,8 @@ impl Intake {
 
         for &place in self.copies.all().flat_map(|copy| &copy.places) {
             let sheet = self.store.at(place);
-            if !self.book.members.contains(place) && self.book.usage.has_room(sheet, Allowance::Book, ledger) {
+            if !self.book.members.contains(place) && self.book.usage.has_room(sheet, Allowance::Book, ledger)
+            {
                 self.book.push(place, sheet);
             }
         }
@@ -105,8 +109,10 @@ impl Intake {
         let whole = copied().filter(|report| !report.rebuilding).count();
 
         let waited = TICK.saturating_mul(self.ticks.try_into().unwrap_or(u32::MAX));
-        let is_grace_over = matches!(recovery.start, Start::Restarted { grace: Some(grace) } if waited >= grace);
-        let is_disk_old = recovery.reports.values().any(|report| report.your_sheets as usize > self.book.len());
+        let is_grace_over =
+            matches!(recovery.start, Start::Restarted { grace: Some(grace) } if waited >= grace);
+        let is_disk_old =
+            recovery.reports.values().any(|report| report.your_sheets as usize > self.book.len());
 
         if self.is_fixed(ledger) {
             Some("intake-from-seals")

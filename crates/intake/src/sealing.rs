@@ -77,7 +77,8 @@ impl Intake {
 
     pub(crate) fn take_hold(&mut self, from: OperatorId, hold: Signed<Hold>, ledger: &Ledger) {
         let Some(own) = &self.sealing.own else { return };
-        let expected = Hold { author: self.desk.me, seal: own.statement, life: self.book_of(from, ledger).life };
+        let expected =
+            Hold { author: self.desk.me, seal: own.statement, life: self.book_of(from, ledger).life };
         let is_needed = self.held_seal(ledger).is_none() && self.sealing.holds.get(&from) != Some(&hold);
         if is_needed && hold.signer == from && hold.statement == expected && hold.verify(ledger.roster()) {
             self.sealing.holds.insert(from, hold);
@@ -91,7 +92,8 @@ impl Intake {
             return;
         }
         if self.sealing.own.is_none() && self.book.synced == self.book.len() && self.is_seal_wanted(ledger) {
-            let seal = Seal { shard: self.desk.shard, life: self.desk.life, book: Extent::of(&self.book.ids) };
+            let seal =
+                Seal { shard: self.desk.shard, life: self.desk.life, book: Extent::of(&self.book.ids) };
             self.sealing.own = Some(Signed::new(seal, ledger.roster(), self.desk.me, &self.desk.key));
             self.announce_book(ledger);
             self.press_seal(ledger);
@@ -100,11 +102,14 @@ impl Intake {
     }
 
     fn try_to_hold(&mut self, author: OperatorId, ledger: &Ledger) {
-        let Some(Claim { seal, answer: answer @ Answer::NotYet }) = self.sealing.claims.get_mut(&author) else {
+        let Some(Claim { seal, answer: answer @ Answer::NotYet }) = self.sealing.claims.get_mut(&author)
+        else {
             return;
         };
         let book = BookName { author, life: seal.life };
-        let Some(copy) = self.copies.get_mut(book).filter(|copy| copy.holds(seal.book.sheets)) else { return };
+        let Some(copy) = self.copies.get_mut(book).filter(|copy| copy.holds(seal.book.sheets)) else {
+            return;
+        };
         if !starts_with(&copy.ids, seal.book) {
             *answer = Answer::Never;
             return;
@@ -165,7 +170,8 @@ impl Intake {
             return;
         }
         let Some(books) = self.sealed_books(ledger).filter(|books| books.len() == quorum) else { return };
-        let is_agreed = ledger.deployment(shard.window.deployment).map(|it| it.stand(shard.window)) == Some(Stand::Agreed);
+        let is_agreed = ledger.deployment(shard.window.deployment).map(|it| it.stand(shard.window))
+            == Some(Stand::Agreed);
         if self.sealing.counted.is_some() && !is_agreed {
             return;
         }

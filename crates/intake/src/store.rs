@@ -94,7 +94,8 @@ pub(crate) struct Usage(HashMap<Party, u64>);
 impl Usage {
     pub fn has_room(&self, sheet: &CheckedSheet, allowance: Allowance, ledger: &Ledger) -> bool {
         let header = &sheet.header;
-        let admission = ledger.deployment(header.shard.window.deployment).and_then(|it| it.admission(header.party));
+        let admission =
+            ledger.deployment(header.shard.window.deployment).and_then(|it| it.admission(header.party));
         let limit_bytes = admission.map_or(0, |it| it.quota_bytes.saturating_mul(allowance as u64));
         self.0.get(&header.party).unwrap_or(&0) + sheet.weight_bytes() <= limit_bytes
     }

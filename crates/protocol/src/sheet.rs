@@ -68,6 +68,8 @@ pub enum Refusal {
     NotReady,
     #[error("the window closed before the sheet was saved, and the sheet is not in the agreed set")]
     Late,
+    #[error("the window is too old for this operator to say whether the sheet counted; see its record")]
+    Forgotten,
     #[error("the party is not admitted to this deployment")]
     NotAdmitted,
     #[error("the party's admission has been revoked")]
@@ -129,7 +131,7 @@ impl Sheet {
         }
         match deployment.stand(*window) {
             Stand::Future => return Err(Refusal::NotReady),
-            Stand::Forgotten => return Err(Refusal::Late),
+            Stand::Forgotten => return Err(Refusal::Forgotten),
             Stand::Open | Stand::Agreed => {}
         }
         let admission = deployment.admission(*party).ok_or(Refusal::NotAdmitted)?;
