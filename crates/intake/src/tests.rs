@@ -1,1 +1,356 @@
+//! Seven intakes, a log and some bidders, wired together by hand.
 
+use super::*;
+use bulkhead_primitives::Window;
+use bulkhead_protocol::{
+    fixtures::{self, party},
+    ledger::Entry,
+    receipt::Tally,
+    seal::{Extent, Seal},
+    sheet::{InspectedSheet, Refusal, Sheet},
+};
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+use std::collections::{BTreeMap, BTreeSet};
+
+const SHARD: Shard = Shard { window: Window { deployment: 0, round: 0, stage: 0 }, index: 0 };
+const RESTARTED: Start = Start::Restarted { grace: None };
+
+struct Node {
+    intake: Intake,
+    disk: Vec<Bytes>,
+    is_up: bool,
+    is_disk_stalled: bool,
+    agreed: Option<BTreeSet<SheetId>>,
+}
+
+struct Bench {
+    ledger: Ledger,
+    nodes: Vec<Node>,
+    in_flight: Vec<(OperatorId, OperatorId, Message)>,
+    tallies: BTreeMap<SheetId, Tally>,
+    refusals: BTreeMap<SheetId, Refusal>,
+    random: StdRng,
+    loss: f64,
+}
+
+fn open(operator: usize, start: Start, disk: &[Bytes], ledger: &Ledger) -> Intake {
+    let me = OperatorId(operator as u8);
+    let desk =
+        Desk { shard: SHARD, me, key: fixtures::operator_key(me), life: ledger.life(Scope::of(SHARD), me) };
+    Intake::open(desk, start, disk, ledger).unwrap()
+}
+
+impl Bench {
+    fn new(seed: u64) -> Self {
+        let ledger = fixtures::ledger(1);
+        let node = |operator| Node {
+            intake: open(operator, Start::Fresh, &[], &ledger),
+            disk: Vec::new(),
+            is_up: true,
+            is_disk_stalled: false,
+            agreed: None,
+        };
+        Self {
+            nodes: (0..7).map(node).collect(),
+            ledger,
+            in_flight: Vec::new(),
+            tallies: BTreeMap::new(),
+            refusals: BTreeMap::new(),
+            random: StdRng::seed_from_u64(seed),
+            loss: 0.0,
+        }
+    }
+
+    fn sheet(&self, bidder: u32, version: u64) -> Sheet {
+        fixtures::sheet(&self.ledger, fixtures::header(SHARD, party(bidder), version))
+    }
+
+    fn id(&self, sheet: &Sheet) -> SheetId {
+        sheet.id(self.ledger.roster().genesis())
+    }
+
+    fn submit(&mut self, sheet: &Sheet, operators: impl IntoIterator<Item = usize>) {
+        for operator in operators {
+            let intake = &mut self.nodes[operator].intake;
+            let unchecked = intake.offer(vec![sheet.clone().inspect(&self.ledger).unwrap()], &self.ledger);
+            intake.accept(
+                InspectedSheet::verify_all(unchecked, &mut self.random).into_iter().flatten(),
+                &self.ledger,
+            );
+            self.drive(operator);
+        }
+    }
+
+    fn is_saved(&self, sheet: &Sheet) -> bool {
+        self.tallies.get(&self.id(sheet)).is_some_and(|tally| tally.is_saved(self.ledger.roster()))
+    }
+
+    fn log(&mut self, entry: &Entry) {
+        if self.ledger.apply(entry).is_ok() {
+            self.nodes.iter_mut().for_each(|node| node.intake.ledger_changed(&self.ledger));
+        }
+    }
+
+    /// Restarts an operator on the first `records` of its disk.
+    fn restart(&mut self, operator: usize, records: usize, start: Start) {
+        self.log(&fixtures::restart(&self.ledger, SHARD, OperatorId(operator as u8)));
+        let node = &mut self.nodes[operator];
+        node.disk.truncate(records);
+        (node.intake, node.agreed, node.is_up) =
+            (open(operator, start, &node.disk, &self.ledger), None, true);
+    }
+
+    fn drive(&mut self, operator: usize) {
+        let node = &mut self.nodes[operator];
+        while let Some(commit) = (!node.is_disk_stalled).then(|| node.intake.commit()).flatten() {
+            node.disk.extend_from_slice(commit.records());
+            node.intake.committed(commit, &self.ledger);
+        }
+        let is_up = node.is_up;
+        for effect in node.intake.effects().into_iter().filter(|_| is_up) {
+            match effect {
+                Effect::ToPeer(to, message) => self.in_flight.push((OperatorId(operator as u8), to, message)),
+                Effect::ToBidder(_, Reply::Receipt(receipt)) => {
+                    assert!(receipt.verify(self.ledger.roster()));
+                    for (_, id) in receipt.sheets {
+                        self.tallies.entry(id).or_default().add(&receipt.promise, self.ledger.roster());
+                    }
+                }
+                Effect::ToBidder(_, Reply::Refused { sheets, reason }) => {
+                    self.refusals.extend(sheets.into_iter().map(|id| (id, reason)));
+                }
+                Effect::ToLog(seal) => self.log(&Entry::Seal(seal)),
+                Effect::Agreed(set) => {
+                    self.nodes[operator].agreed =
+                        Some(set.sheets.iter().map(|(_, sheet)| sheet.id()).collect());
+                }
+                Effect::ToBidder(..) | Effect::Recovered => {}
+            }
+        }
+    }
+
+    /// Delivers messages in random order until there are none, and lets no time pass.
+    fn deliver(&mut self) {
+        (0..7).for_each(|operator| self.drive(operator));
+        while !self.in_flight.is_empty() {
+            let (from, to, message) =
+                self.in_flight.swap_remove(self.random.random_range(0..self.in_flight.len()));
+            if self.nodes[to.index()].is_up && !self.random.random_bool(self.loss) {
+                self.nodes[to.index()].intake.receive(from, message, &self.ledger, &mut self.random);
+                self.drive(to.index());
+            }
+        }
+    }
+
+    fn wait(&mut self, ticks: usize) {
+        for _ in 0..ticks {
+            self.nodes.iter_mut().for_each(|node| node.intake.tick(&self.ledger));
+            self.deliver();
+        }
+    }
+
+    fn close(&mut self, operators: impl IntoIterator<Item = usize>) {
+        operators.into_iter().for_each(|operator| self.nodes[operator].intake.close(&self.ledger));
+        self.deliver();
+    }
+
+    /// The one set on which every operator that is up agrees.
+    fn agreed(&mut self) -> BTreeSet<SheetId> {
+        self.wait(200);
+        let sets: BTreeSet<_> =
+            self.nodes.iter().filter(|node| node.is_up).map(|node| &node.agreed).collect();
+        assert_eq!(sets.len(), 1);
+        sets.first().unwrap().as_ref().unwrap().clone()
+    }
+}
+
+#[test]
+fn no_receipt_before_the_sync() {
+    let mut bench = Bench::new(0);
+    let sheet = bench.sheet(0, 1);
+    bench.nodes[4].is_disk_stalled = true;
+    bench.submit(&sheet, 0..5);
+    bench.wait(10);
+    assert!(!bench.is_saved(&sheet));
+    bench.nodes[4].is_disk_stalled = false;
+    bench.deliver();
+    assert!(bench.is_saved(&sheet));
+}
+
+#[test]
+fn five_operators_agree_without_waiting_for_any_timer() {
+    let mut bench = Bench::new(0);
+    (bench.nodes[0].is_up, bench.nodes[1].is_up) = (false, false);
+    let sheet = bench.sheet(0, 1);
+    bench.submit(&sheet, [3]);
+    bench.close(2..7);
+    bench.deliver();
+    assert!(bench.nodes[2..].iter().all(|node| node.agreed == Some([bench.id(&sheet)].into())));
+}
+
+#[test]
+fn two_operators_cannot_close_a_window_but_three_can() {
+    let mut bench = Bench::new(0);
+    bench.close(0..2);
+    bench.wait(10);
+    assert!(bench.ledger.seals(SHARD).is_empty() && !bench.nodes[2].intake.is_closed());
+    bench.close([2]);
+    assert!(bench.agreed().is_empty());
+}
+
+#[test]
+fn after_the_close_a_sheet_is_either_saved_or_late() {
+    let mut bench = Bench::new(0);
+    let (short_of_receipts, late) = (bench.sheet(0, 1), bench.sheet(1, 1));
+    bench.submit(&short_of_receipts, 0..3);
+    bench.close(0..7);
+    bench.wait(10);
+    for sheet in [&short_of_receipts, &late] {
+        bench.submit(sheet, 0..7);
+    }
+    assert!(bench.is_saved(&short_of_receipts) && !bench.tallies.contains_key(&bench.id(&late)));
+    assert_eq!(bench.refusals, [(bench.id(&late), Refusal::Late)].into());
+}
+
+#[test]
+fn a_party_over_its_quota_harms_nobody_else() {
+    let mut bench = Bench::new(0);
+    let sheets: Vec<_> = (0..21).map(|version| bench.sheet(0, version)).chain([bench.sheet(1, 1)]).collect();
+    sheets.iter().for_each(|sheet| bench.submit(sheet, 0..7));
+    assert_eq!(bench.refusals, [(bench.id(&sheets[20]), Refusal::OverQuota)].into());
+    assert!(bench.is_saved(&sheets[19]) && bench.is_saved(&sheets[21]));
+}
+
+/// Operator 0 shows operator 1 a book of these sheets, seals it, and hands them over when asked.
+fn is_held(bench: &mut Bench, sheets: Vec<Sheet>) -> bool {
+    let ids: Vec<_> = sheets.iter().map(|sheet| bench.id(sheet)).collect();
+    let (book, extent) = (BookName { author: OperatorId(0), life: 0 }, Extent::of(&ids));
+    let holder = &mut bench.nodes[1].intake;
+    holder.close(&bench.ledger);
+    for message in [
+        Message::Page { book, start: 0, ids, sheets: extent.sheets },
+        Message::Sealed(Seal { shard: SHARD, life: 0, book: extent }),
+        Message::Sheets(sheets),
+    ] {
+        holder.receive(book.author, message, &bench.ledger, &mut bench.random);
+    }
+    bench.drive(1);
+    bench.in_flight.iter().any(|(_, _, message)| matches!(message, Message::Held(_)))
+}
+
+#[test]
+fn trap_a_book_is_held_only_if_every_sheet_would_get_a_receipt() {
+    let bench = Bench::new(0);
+    let honest = bench.sheet(0, 1);
+    let mut forged = honest.clone();
+    forged.header.bids[0].version += 1;
+    let flood = (0..7 * 20 + 1).map(|version| bench.sheet(0, version)).collect();
+    let held = [vec![honest], vec![forged], flood].map(|sheets| is_held(&mut Bench::new(0), sheets));
+    assert_eq!(held, [true, false, false]);
+}
+
+#[test]
+fn a_book_that_was_shown_differently_is_found_among_its_holders() {
+    let mut bench = Bench::new(0);
+    let (shown, sealed) = (bench.sheet(0, 1), bench.sheet(1, 1));
+    assert!(is_held(&mut bench, vec![shown]));
+    bench.submit(&sealed, [0]);
+    (bench.nodes[1].is_up, bench.nodes[2].is_up) = (false, false);
+    bench.close(0..7);
+    bench.wait(10);
+    (bench.nodes[0].is_up, bench.nodes[1].is_up) = (false, true);
+    assert_eq!(bench.agreed(), [bench.id(&sealed)].into());
+}
+
+#[test]
+fn trap_receipts_from_disks_that_were_lost_in_turn_do_not_save_a_sheet() {
+    let mut bench = Bench::new(0);
+    let sheet = bench.sheet(0, 1);
+    for operator in 0..3 {
+        bench.submit(&sheet, [operator]);
+        bench.restart(operator, 0, Start::Rebuilding);
+        bench.deliver();
+        assert!(!bench.nodes[operator].intake.is_recovering());
+    }
+    bench.submit(&sheet, 3..5);
+    assert!(!bench.is_saved(&sheet));
+    bench.submit(&sheet, 0..3);
+    assert!(bench.is_saved(&sheet));
+}
+
+#[test]
+fn a_saved_sheet_outlives_every_disk_that_it_was_saved_on() {
+    let mut bench = Bench::new(0);
+    let sheet = bench.sheet(0, 1);
+    bench.submit(&sheet, 0..5);
+    for operator in 0..7 {
+        bench.restart(operator, 0, Start::Rebuilding);
+        bench.deliver();
+    }
+    bench.close(0..7);
+    assert_eq!(bench.agreed(), [bench.id(&sheet)].into());
+}
+
+#[test]
+fn with_two_dead_only_a_disk_that_seems_current_goes_on_after_the_grace() {
+    let patient = Start::Restarted { grace: Some(10 * TICK) };
+    for (records, start, goes_on) in [
+        (usize::MAX, patient, true),
+        (usize::MAX, RESTARTED, false),
+        (0, patient, false),
+        (0, Start::Rebuilding, false),
+    ] {
+        let mut bench = Bench::new(0);
+        (bench.nodes[5].is_up, bench.nodes[6].is_up) = (false, false);
+        bench.submit(&bench.sheet(0, 1), 0..5);
+        bench.wait(1);
+        bench.restart(0, records, start);
+        bench.wait(9);
+        assert!(bench.nodes[0].intake.is_recovering());
+        bench.wait(50);
+        assert_eq!(!bench.nodes[0].intake.is_recovering(), goes_on);
+    }
+}
+
+/// Random bids, closes, power cuts and lost disks on a lossy network, with one operator that gives receipts
+/// and keeps nothing.
+#[test]
+fn every_saved_sheet_is_agreed_whatever_happens() {
+    let mut saved_in_all = 0;
+    for seed in 0..40 {
+        let mut bench = Bench::new(seed);
+        bench.loss = 0.3;
+        let (mut saved, mut lost_disk) = (BTreeSet::new(), None::<(usize, Start)>);
+        for step in 0..60 {
+            lost_disk = lost_disk.filter(|(operator, _)| bench.nodes[*operator].intake.is_recovering());
+            let operator = bench.random.random_range(1..7);
+            match bench.random.random_range(0..10) {
+                0 if lost_disk.is_none() => {
+                    let records = bench.random.random_range(0..=bench.nodes[operator].disk.len());
+                    let start = if records == 0 { Start::Rebuilding } else { RESTARTED };
+                    bench.restart(operator, records, start);
+                    lost_disk = Some((operator, start));
+                }
+                1 => {
+                    let start = lost_disk.filter(|(lost, _)| *lost == operator).map_or(RESTARTED, |it| it.1);
+                    bench.restart(operator, usize::MAX, start);
+                }
+                2 if step > 30 => bench.close([operator, operator - 1]),
+                3..6 => bench.wait(4),
+                _ => {
+                    let sheet = bench.sheet(step % fixtures::BIDDERS, (step / 8).into());
+                    let operators: Vec<_> = (0..7).filter(|_| bench.random.random_bool(0.8)).collect();
+                    bench.submit(&sheet, operators);
+                    bench.nodes[0].intake = open(0, Start::Fresh, &[], &bench.ledger);
+                    saved.extend(bench.is_saved(&sheet).then(|| bench.id(&sheet)));
+                }
+            }
+        }
+        bench.close(0..7);
+        let agreed = bench.agreed();
+        assert!(saved.is_subset(&agreed), "seed {seed}");
+        assert!(!bench.refusals.iter().any(|(id, reason)| *reason == Refusal::Late && agreed.contains(id)));
+        saved_in_all += saved.len();
+    }
+    assert!(saved_in_all > 100);
+}
