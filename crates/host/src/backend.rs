@@ -41,18 +41,21 @@ pub trait Scheduler: Send + Sync {
 /// Folders of files, one level deep. Creating and removing are durable once they return.
 pub trait Disk: Send + Sync {
     /// The file, made empty if there was none, and its length. All that it holds is durable.
+    /// Fails if it is open already.
     fn open<'a>(&'a self, folder: &'a str, name: &'a str) -> Attempt<'a, (Arc<dyn File>, u64)>;
     /// Removes one file, or the whole folder. Fails with `NotFound` if there is no such thing.
     fn remove<'a>(&'a self, folder: &'a str, name: Option<&'a str>) -> Attempt<'a, ()>;
     /// The folder's files, sorted. Fails with `NotFound` if there is no such folder.
     fn list<'a>(&'a self, folder: &'a str) -> Attempt<'a, Vec<String>>;
+    /// All folders, sorted.
+    fn folders(&self) -> Attempt<'_, Vec<String>>;
 }
 
 /// A crash may keep any part of what was changed since the last sync.
 pub trait File: Send + Sync {
     /// Reads exactly `length` bytes.
     fn read(&self, offset: u64, length: usize) -> Attempt<'_, Vec<u8>>;
-    fn write(&self, offset: u64, bytes: Bytes) -> Attempt<'_, ()>;
+    fn write(&self, offset: u64, bytes: Bytes, then_sync: bool) -> Attempt<'_, ()>;
     fn resize(&self, length: u64) -> Attempt<'_, ()>;
     fn sync(&self) -> Attempt<'_, ()>;
 }

@@ -9,14 +9,17 @@
 //! - **A [`Journal`]** holds, after any crash, a prefix of what was appended that includes all that
 //!   was synced. Nothing stops a disk from being swapped for an older or an empty one.
 //! - **A [`Link`]** delivers whole frames that only its peer's key can have sent and nobody else can
-//!   read. Frames may be lost, repeated or reordered. Sending never blocks.
+//!   read. Frames may be lost, repeated or reordered, but nothing arrives before, or without, a
+//!   connection's first frame. Sending never blocks.
 
 pub mod backend;
+pub mod commonware;
 mod dial;
 mod journal;
 mod link;
 mod mesh;
 mod outbox;
+mod real;
 mod task;
 
 pub use dial::{Dial, Event, Events};
@@ -24,6 +27,7 @@ pub use journal::{DiskError, Journal};
 pub use link::{Incoming, Limits, Link, Listener, Receiver};
 pub use mesh::{Inbox, Mesh};
 pub use outbox::Sender;
+pub use real::{Runtime, Threads};
 pub use task::{Task, Tasks};
 
 use backend::{Backends, Pool, Sleep};

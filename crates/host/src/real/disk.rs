@@ -1,0 +1,137 @@
+//! Files in a folder of this machine.
+
+use crate::backend::{Attempt, Disk, File};
+use bytes::Bytes;
+use std::{
+    fs::{self, TryLockError},
+    io,
+    os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt},
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+pub struct Folder(Option<PathBuf>);
+
+fn blocking<'a, T: Send + 'static>(call: impl FnOnce() -> io::Result<T> + Send + 'static) -> Attempt<'a, T> {
+    Box::pin(async { tokio::task::spawn_blocking(call).await? })
+}
+
+impl Folder {
+    pub fn new(root: Option<PathBuf>) -> Self {
+        Self(root)
+    }
+
+    fn at<T: Send + 'static>(
+        &self,
+        folder: &str,
+        call: impl FnOnce(&Path) -> io::Result<T> + Send + 'static,
+    ) -> Attempt<'_, T> {
+        let path = self.0.as_ref().map(|root| root.join(folder));
+        blocking(move || call(&std::path::absolute(path.ok_or(io::Error::other("this host has no disk"))?)?))
+    }
+}
+
+impl Disk for Folder {
+    fn open<'a>(&'a self, folder: &'a str, name: &'a str) -> Attempt<'a, (Arc<dyn File>, u64)> {
+        let name = name.to_owned();
+        self.at(folder, move |folder| {
+            make_folder(folder)?;
+            let path = folder.join(name);
+            let file = fs::File::options()
+                .read(true)
+                .write(true)
+                .create(true)
+                .truncate(false)
+                .mode(0o600)
+                .open(path)?;
+            lock(&file)?;
+            // A process that was killed leaves writes that can be read, yet would not survive a power cut.
+            file.sync_all()?;
+            folder.ancestors().take(2).try_for_each(sync_folder)?;
+            let length = file.metadata()?.len();
+            Ok((Arc::new(OpenFile(Arc::new(file))) as Arc<dyn File>, length))
+        })
+    }
+
+    fn remove<'a>(&'a self, folder: &'a str, name: Option<&'a str>) -> Attempt<'a, ()> {
+        let name = name.map(str::to_owned);
+        self.at(folder, move |folder| match name {
+            Some(name) => fs::remove_file(folder.join(name)).and_then(|()| sync_folder(folder)),
+            None => fs::remove_dir_all(folder).and_then(|()| folder.parent().map_or(Ok(()), sync_folder)),
+        })
+    }
+
+    fn list<'a>(&'a self, folder: &'a str) -> Attempt<'a, Vec<String>> {
+        self.at(folder, |folder| entries(folder, fs::FileType::is_file))
+    }
+
+    fn folders(&self) -> Attempt<'_, Vec<String>> {
+        self.at("", |root| make_folder(root).and_then(|()| entries(root, fs::FileType::is_dir)))
+    }
+}
+
+fn make_folder(folder: &Path) -> io::Result<()> {
+    let Some(parent) = folder.parent().filter(|_| !folder.is_dir()) else { return Ok(()) };
+    make_folder(parent)?;
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+    sync_folder(parent)
+}
+
+fn sync_folder(folder: &Path) -> io::Result<()> {
+    fs::File::open(folder)?.sync_all()
+}
+
+fn entries(folder: &Path, wanted: fn(&fs::FileType) -> bool) -> io::Result<Vec<String>> {
+    let mut names = Vec::new();
+    for entry in fs::read_dir(folder)? {
+        let entry = entry?;
+        if wanted(&entry.file_type()?) {
+            names.extend(entry.file_name().into_string());
+        }
+    }
+    names.sort();
+    Ok(names)
+}
+
+/// Keeps out a second writer. Waits a little for one that is just going away.
+fn lock(file: &fs::File) -> io::Result<()> {
+    for _ in 0..500 {
+        match file.try_lock() {
+            Ok(()) => return Ok(()),
+            Err(TryLockError::WouldBlock) => std::thread::sleep(Duration::from_millis(10)),
+            Err(TryLockError::Error(error)) => return Err(error),
+        }
+    }
+    Err(io::Error::new(io::ErrorKind::ResourceBusy, "it is open already, in this process or another"))
+}
+
+struct OpenFile(Arc<fs::File>);
+
+impl File for OpenFile {
+    fn read(&self, offset: u64, length: usize) -> Attempt<'_, Vec<u8>> {
+        let file = self.0.clone();
+        blocking(move || {
+            let mut bytes = vec![0; length];
+            file.read_exact_at(&mut bytes, offset).map(|()| bytes)
+        })
+    }
+
+    fn write(&self, offset: u64, bytes: Bytes, then_sync: bool) -> Attempt<'_, ()> {
+        let file = self.0.clone();
+        blocking(move || {
+            file.write_all_at(&bytes, offset)?;
+            if then_sync { file.sync_data() } else { Ok(()) }
+        })
+    }
+
+    fn resize(&self, length: u64) -> Attempt<'_, ()> {
+        let file = self.0.clone();
+        blocking(move || file.set_len(length))
+    }
+
+    fn sync(&self) -> Attempt<'_, ()> {
+        let file = self.0.clone();
+        blocking(move || file.sync_data())
+    }
+}

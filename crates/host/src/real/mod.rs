@@ -1,0 +1,152 @@
+//! Hosts on this machine: its clock, its files, and TLS over TCP.
+
+mod disk;
+mod network;
+mod pool;
+mod stream;
+mod tls;
+
+use crate::{
+    Host,
+    backend::{Backends, Disk, Pool, Scheduler, Sleep},
+};
+use bulkhead_primitives::Time;
+use futures::{FutureExt, future::BoxFuture};
+use parking_lot::Mutex;
+use pool::HeavyPool;
+use rand::RngExt;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use std::{
+    any::Any,
+    io,
+    panic::{AssertUnwindSafe, resume_unwind},
+    path::Path,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+use tokio::{runtime, sync::Notify};
+
+/// How many threads each kind of task has. Disk calls block threads of their own.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Threads {
+    pub light: usize,
+    pub heavy: usize,
+}
+
+impl Default for Threads {
+    /// For a process that has the machine to itself.
+    fn default() -> Self {
+        let cores = std::thread::available_parallelism().map_or(2, usize::from);
+        Self { light: (cores / 2).clamp(2, 8), heavy: cores }
+    }
+}
+
+/// A process's threads. Any number of hosts can share them. Dropping it stops all their tasks.
+pub struct Runtime {
+    light: Option<runtime::Runtime>,
+    scheduler: Arc<Threaded>,
+}
+
+impl Runtime {
+    pub fn new(threads: Threads) -> io::Result<Self> {
+        raise_open_file_limit();
+        let light = runtime::Builder::new_multi_thread()
+            .worker_threads(threads.light.max(1))
+            .thread_name("light")
+            .enable_all()
+            .build()?;
+        let heavy = HeavyPool::start(threads.heavy.max(1), light.handle())?;
+        let scheduler = Threaded { light: light.handle().clone(), heavy, panic: Arc::default() };
+        Ok(Self { light: Some(light), scheduler: Arc::new(scheduler) })
+    }
+
+    /// A host that keeps its journals in `folder`, which is made when it is first needed.
+    pub fn host(&self, folder: impl AsRef<Path>) -> Host {
+        self.host_on(Arc::new(disk::Folder::new(Some(folder.as_ref().into()))))
+    }
+
+    /// A host on which every use of a journal fails.
+    pub fn host_without_disk(&self) -> Host {
+        self.host_on(Arc::new(disk::Folder::new(None)))
+    }
+
+    fn host_on(&self, disk: Arc<dyn Disk>) -> Host {
+        Host::new(Backends { scheduler: self.scheduler.clone(), disk, network: Arc::new(network::Tcp) })
+    }
+
+    /// Runs `main` on this thread, inside Tokio. If any task panics meanwhile, so does this call.
+    pub fn block_on<T>(&self, main: impl Future<Output = T>) -> T {
+        let FirstPanic { payload, raised } = &*self.scheduler.panic;
+        self.scheduler.light.block_on(async {
+            tokio::select! {
+                biased;
+                () = raised.notified() => resume_unwind(payload.lock().take().unwrap_or(Box::new("a task panicked"))),
+                value = main => value,
+            }
+        })
+    }
+}
+
+impl Drop for Runtime {
+    fn drop(&mut self) {
+        self.scheduler.heavy.stop();
+        if let Some(light) = self.light.take() {
+            light.shutdown_timeout(Duration::from_secs(1));
+        }
+    }
+}
+
+/// A node has a link to every bidder, and the usual soft limit is 1,024 files.
+fn raise_open_file_limit() {
+    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+    // macOS reports no maximum, and then refuses more than this.
+    let current = maximum.or(Some(10_240));
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current, maximum }) {
+        tracing::warn!(%error, "cannot raise the limit on open files");
+    }
+}
+
+struct Threaded {
+    light: runtime::Handle,
+    heavy: Arc<HeavyPool>,
+    panic: Arc<FirstPanic>,
+}
+
+#[derive(Default)]
+struct FirstPanic {
+    payload: Mutex<Option<Box<dyn Any + Send>>>,
+    raised: Notify,
+}
+
+impl Scheduler for Threaded {
+    fn now(&self) -> Time {
+        Time::default() + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+    }
+
+    fn sleep(&self, span: Duration) -> Sleep {
+        let _inside = self.light.enter();
+        Box::pin(tokio::time::sleep(span))
+    }
+
+    fn spawn(&self, pool: Pool, task: BoxFuture<'static, ()>) {
+        let panic = self.panic.clone();
+        let task = AssertUnwindSafe(task).catch_unwind().map(move |outcome| {
+            if let Err(payload) = outcome {
+                panic.payload.lock().get_or_insert(payload);
+                panic.raised.notify_one();
+            }
+        });
+        match pool {
+            Pool::Light => drop(self.light.spawn(task)),
+            Pool::Heavy => self.heavy.spawn(task),
+        }
+    }
+
+    fn parallelism(&self) -> usize {
+        self.heavy.threads()
+    }
+
+    fn entropy(&self) -> [u8; 32] {
+        rand::rng().random()
+    }
+}

@@ -1,0 +1,110 @@
+//! Hosts on this machine: real sockets, real files and real threads.
+
+use bulkhead_host::{Dial, Event, Host, Limits, Runtime, Threads};
+use bulkhead_primitives::SecretKey;
+use bytes::Bytes;
+
+const LIMITS: Limits = Limits { frame_bytes: 8 << 20, queue_bytes: 64 << 20 };
+
+fn key(number: u8) -> SecretKey {
+    SecretKey::from_seed(&[number; 32])
+}
+
+fn on_a_host(test: impl AsyncFnOnce(Host)) {
+    let folder = tempfile::tempdir().expect("a temporary folder");
+    let runtime = Runtime::new(Threads { light: 2, heavy: 1 }).expect("threads");
+    runtime.block_on(test(runtime.host(folder.path().join("not/yet/there"))));
+}
+
+#[test]
+fn frames_of_every_size_arrive_whole_both_ways_and_each_end_knows_the_other() {
+    on_a_host(async |host| {
+        let mut listener = host.listen("127.0.0.1:0", &key(0)).await.unwrap();
+        let (address, server, client) = (listener.address(), key(0), key(1));
+        let (near, far) =
+            tokio::join!(host.connect(&address, &client, server.public(), LIMITS), listener.accept());
+        assert_eq!(far.peer(), client.public());
+        let (mut near, mut far) = (near.unwrap(), far.admit(LIMITS));
+        let sizes = [0, 1, 3, 16_380, 16_384, 0, 262_144, 262_145, 5, 8 << 20].into_iter().chain(0..3000);
+        let frames: Vec<Bytes> =
+            sizes.map(|size| (0..size).map(|i| (i % 251 + size) as u8).collect()).collect();
+        assert!(frames.iter().all(|frame| near.sender.send(frame.clone())));
+        for _ in &frames {
+            assert!(far.sender.send(far.receiver.recv().await.unwrap()));
+        }
+        for frame in &frames {
+            assert!(near.receiver.recv().await.unwrap() == frame);
+        }
+        drop(far);
+        assert_eq!(near.receiver.recv().await, None);
+        assert!(near.sender.is_closed());
+    });
+}
+
+#[test]
+fn a_listener_with_another_key_is_refused() {
+    on_a_host(async |host| {
+        let mut listener = host.listen("127.0.0.1:0", &key(9)).await.unwrap();
+        let (address, expected, client) = (listener.address(), key(0), key(1));
+        tokio::select! {
+            link = host.connect(&address, &client, expected.public(), LIMITS) => assert!(link.is_err()),
+            _ = listener.accept() => panic!("the handshake finished"),
+        }
+    });
+}
+
+#[test]
+fn a_frame_over_the_limit_ends_the_link_and_a_dial_mends_it() {
+    on_a_host(async |host| {
+        let mut listener = host.listen("127.0.0.1:0", &key(0)).await.unwrap();
+        let (address, peer) = (listener.address(), key(0).public().clone());
+        let (sender, mut events) =
+            host.dial(Dial { address, key: key(1), peer, limits: LIMITS, greeting: Some("hi".into()) });
+        for _ in 0..2 {
+            let mut link = listener.accept().await.admit(Limits { frame_bytes: 2, ..LIMITS });
+            assert_eq!(events.recv().await, Event::Connected);
+            sender.send("too long".into());
+            assert_eq!(link.receiver.recv().await.unwrap(), "hi");
+            assert_eq!(link.receiver.recv().await, None);
+            assert_eq!(events.recv().await, Event::Disconnected);
+        }
+    });
+}
+
+#[test]
+fn journals_are_kept_listed_and_destroyed() {
+    on_a_host(async |host| {
+        assert!(host.journals().await.unwrap().is_empty());
+        let records = [Bytes::new(), "small".into(), vec![7; 1 << 20].into()];
+        let (mut journal, _) = host.open_journal("b").await.unwrap();
+        records.iter().for_each(|record| journal.append(record.clone()));
+        journal.sync().await.unwrap();
+        drop(journal);
+        host.open_journal("a").await.unwrap();
+        assert_eq!(host.journals().await.unwrap(), ["a", "b"]);
+        let (journal, found) = host.open_journal("b").await.unwrap();
+        assert!(found == records);
+        journal.destroy().await.unwrap();
+        assert_eq!(host.journals().await.unwrap(), ["a"]);
+        assert!(host.open_journal("../escape").await.is_err());
+    });
+}
+
+#[test]
+fn light_tasks_run_while_every_heavy_thread_is_busy() {
+    on_a_host(async |host| {
+        let (release, released) = std::sync::mpsc::channel();
+        let heavy = host.compute(move || released.recv());
+        host.spawn(async move { release.send(7) }).await.unwrap();
+        assert_eq!(heavy.await, Ok(7));
+    });
+}
+
+#[test]
+#[should_panic(expected = "in a task that nobody awaits")]
+fn a_panic_anywhere_ends_the_process() {
+    on_a_host(async |host| {
+        host.compute(|| panic!("in a task that nobody awaits")).detach();
+        std::future::pending().await
+    });
+}

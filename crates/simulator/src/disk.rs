@@ -1,0 +1,244 @@
+//! A disk that keeps only what it promised to.
+
+use crate::executor::{Executor, Process};
+use bulkhead_host::{
+    Rng,
+    backend::{Attempt, Disk, File},
+};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rand::RngExt;
+use std::{
+    collections::BTreeMap,
+    io::{self, ErrorKind},
+    sync::{Arc, Weak},
+    time::Duration,
+};
+
+/// How long any call takes that need not reach the medium.
+const CALL_TIME_MAX: Duration = Duration::from_micros(50);
+
+/// A copy of a disk.
+#[derive(Clone, Default)]
+pub struct DiskImage {
+    /// The files' contents, by folder and name.
+    pub folders: BTreeMap<String, BTreeMap<String, Vec<u8>>>,
+}
+
+#[derive(Default)]
+struct Content {
+    visible: Vec<u8>,
+    durable: Vec<u8>,
+    unsynced: Vec<Change>,
+    opener: Weak<OpenFile>,
+}
+
+enum Change {
+    Write(usize, Bytes),
+    Resize(usize),
+}
+
+impl Change {
+    fn apply(&self, content: &mut Vec<u8>) {
+        match self {
+            Self::Resize(length) => content.resize(*length, 0),
+            Self::Write(offset, bytes) => {
+                content.resize(content.len().max(offset + bytes.len()), 0);
+                content[*offset..][..bytes.len()].copy_from_slice(bytes);
+            }
+        }
+    }
+
+    /// Applies all of it, none of it, or a few stretches of it.
+    fn tear(&self, content: &mut Vec<u8>, random: &mut Rng) {
+        match (self, random.random_range(0..3)) {
+            (_, 0) => self.apply(content),
+            (Self::Write(offset, bytes), 1) => {
+                for _ in 0..random.random_range(1..4) {
+                    let end = random.random_range(0..=bytes.len());
+                    let start = if random.random() { 0 } else { random.random_range(0..=end) };
+                    Self::Write(offset + start, bytes.slice(start..end)).apply(content);
+                }
+            }
+            _ => {}
+        }
+    }
+}
+
+impl Content {
+    fn of(bytes: Vec<u8>) -> Self {
+        Self { visible: bytes.clone(), durable: bytes, ..Self::default() }
+    }
+
+    fn change(&mut self, change: Change) {
+        change.apply(&mut self.visible);
+        self.unsynced.push(change);
+    }
+
+    fn sync(&mut self) {
+        self.unsynced.drain(..).for_each(|change| change.apply(&mut self.durable));
+    }
+}
+
+type Folders = BTreeMap<String, BTreeMap<String, Arc<Mutex<Content>>>>;
+
+pub struct Drive {
+    executor: Arc<Executor>,
+    folders: Mutex<Folders>,
+    full: Mutex<bool>,
+    flush_time_max: Mutex<Duration>,
+}
+
+impl Drive {
+    pub fn new(executor: Arc<Executor>) -> Self {
+        let flush_time_max = Mutex::new(Duration::from_millis(2));
+        Self { executor, folders: Mutex::default(), full: Mutex::new(false), flush_time_max }
+    }
+
+    pub fn set_full(&self, full: bool) {
+        *self.full.lock() = full;
+    }
+
+    pub fn set_flush_time_max(&self, span: Duration) {
+        *self.flush_time_max.lock() = span;
+    }
+
+    pub fn lose_power(&self) {
+        for content in self.folders.lock().values().flat_map(BTreeMap::values) {
+            let Content { mut durable, unsynced, .. } = std::mem::take(&mut *content.lock());
+            for change in unsynced {
+                tracing::info!(path = "disk-unsynced-write-at-crash");
+                self.executor.draw(|random| change.tear(&mut durable, random));
+            }
+            *content.lock() = Content::of(durable);
+        }
+    }
+
+    pub fn image(&self) -> DiskImage {
+        DiskImage { folders: map_files(&self.folders.lock(), |content| content.lock().durable.clone()) }
+    }
+
+    pub fn restore(&self, image: &DiskImage) {
+        *self.folders.lock() =
+            map_files(&image.folders, |bytes| Arc::new(Mutex::new(Content::of(bytes.clone()))));
+    }
+}
+
+fn map_files<A, B>(
+    folders: &BTreeMap<String, BTreeMap<String, A>>,
+    map: impl Fn(&A) -> B,
+) -> BTreeMap<String, BTreeMap<String, B>> {
+    let files =
+        |files: &BTreeMap<String, A>| files.iter().map(|(name, file)| (name.clone(), map(file))).collect();
+    folders.iter().map(|(name, folder)| (name.clone(), files(folder))).collect()
+}
+
+/// A drive as one process sees it.
+#[derive(Clone)]
+pub struct Mounted {
+    pub drive: Arc<Drive>,
+    pub process: Arc<Process>,
+}
+
+impl Mounted {
+    async fn wait(&self, span_max: Duration) -> io::Result<()> {
+        let executor = &self.drive.executor;
+        executor.timer(executor.span_in(&(Duration::ZERO..span_max))).await;
+        if self.process.is_alive() { Ok(()) } else { Err(io::Error::other("the machine has crashed")) }
+    }
+
+    async fn flush(&self) -> io::Result<()> {
+        let span_max = *self.drive.flush_time_max.lock();
+        self.wait(span_max).await
+    }
+}
+
+impl Disk for Mounted {
+    fn open<'a>(&'a self, folder: &'a str, name: &'a str) -> Attempt<'a, (Arc<dyn File>, u64)> {
+        Box::pin(async move {
+            self.flush().await?;
+            let mut folders = self.drive.folders.lock();
+            let shared = folders.entry(folder.into()).or_default().entry(name.into()).or_default();
+            let mut content = shared.lock();
+            if content.opener.strong_count() > 0 {
+                return Err(io::Error::new(ErrorKind::ResourceBusy, "it is open already"));
+            }
+            content.sync();
+            let file = Arc::new(OpenFile { disk: self.clone(), content: shared.clone() });
+            content.opener = Arc::downgrade(&file);
+            Ok((file as Arc<dyn File>, content.visible.len() as u64))
+        })
+    }
+
+    fn remove<'a>(&'a self, folder: &'a str, name: Option<&'a str>) -> Attempt<'a, ()> {
+        Box::pin(async move {
+            self.flush().await?;
+            let mut folders = self.drive.folders.lock();
+            let found = match name {
+                Some(name) => folders.get_mut(folder).and_then(|files| files.remove(name)).is_some(),
+                None => folders.remove(folder).is_some(),
+            };
+            if found { Ok(()) } else { Err(ErrorKind::NotFound.into()) }
+        })
+    }
+
+    fn list<'a>(&'a self, folder: &'a str) -> Attempt<'a, Vec<String>> {
+        Box::pin(async move {
+            self.wait(CALL_TIME_MAX).await?;
+            Ok(self.drive.folders.lock().get(folder).ok_or(ErrorKind::NotFound)?.keys().cloned().collect())
+        })
+    }
+
+    fn folders(&self) -> Attempt<'_, Vec<String>> {
+        Box::pin(async move {
+            self.wait(CALL_TIME_MAX).await?;
+            Ok(self.drive.folders.lock().keys().cloned().collect())
+        })
+    }
+}
+
+struct OpenFile {
+    disk: Mounted,
+    content: Arc<Mutex<Content>>,
+}
+
+impl File for OpenFile {
+    fn read(&self, offset: u64, length: usize) -> Attempt<'_, Vec<u8>> {
+        Box::pin(async move {
+            self.disk.wait(CALL_TIME_MAX).await?;
+            let content = self.content.lock();
+            let bytes = content.visible.get(offset as usize..offset as usize + length);
+            Ok(bytes.ok_or(ErrorKind::UnexpectedEof)?.to_vec())
+        })
+    }
+
+    fn write(&self, offset: u64, bytes: Bytes, then_sync: bool) -> Attempt<'_, ()> {
+        Box::pin(async move {
+            self.disk.wait(CALL_TIME_MAX).await?;
+            if *self.disk.drive.full.lock() {
+                tracing::info!(path = "disk-write-refused");
+                let length = self.disk.drive.executor.draw(|random| random.random_range(0..=bytes.len()));
+                self.content.lock().change(Change::Write(offset as usize, bytes.slice(..length)));
+                return Err(ErrorKind::StorageFull.into());
+            }
+            self.content.lock().change(Change::Write(offset as usize, bytes));
+            if then_sync { self.sync().await } else { Ok(()) }
+        })
+    }
+
+    fn resize(&self, length: u64) -> Attempt<'_, ()> {
+        Box::pin(async move {
+            self.disk.wait(CALL_TIME_MAX).await?;
+            self.content.lock().change(Change::Resize(length as usize));
+            Ok(())
+        })
+    }
+
+    fn sync(&self) -> Attempt<'_, ()> {
+        Box::pin(async move {
+            self.disk.flush().await?;
+            self.content.lock().sync();
+            Ok(())
+        })
+    }
+}

@@ -1,0 +1,240 @@
+//! Virtual time, and the seeded choice of which task runs next.
+
+use bulkhead_host::Rng;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use rand::{RngExt, SeedableRng};
+use std::{
+    collections::BTreeMap,
+    hash::{DefaultHasher, Hash, Hasher},
+    ops::Range,
+    pin::{Pin, pin},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
+    task::{Context, Poll, Wake, Waker},
+    time::Duration,
+};
+
+/// Every step takes some time, so that a task that spins cannot stop the clock.
+const STEP: Duration = Duration::from_micros(1);
+const MAIN: u64 = 0;
+
+/// One life of a machine, from boot to crash.
+pub struct Process {
+    pub span: tracing::Span,
+    alive: AtomicBool,
+    /// While it is paused, the tasks that would have run.
+    held: Mutex<Option<Vec<Arc<Ticket>>>>,
+}
+
+impl Process {
+    pub fn new(span: tracing::Span) -> Self {
+        Self { span, alive: AtomicBool::new(true), held: Mutex::new(None) }
+    }
+
+    pub fn is_alive(&self) -> bool {
+        self.alive.load(Relaxed)
+    }
+
+    pub fn pause(&self) {
+        self.held.lock().get_or_insert_default();
+    }
+
+    pub fn resume(&self) {
+        self.held.lock().take().into_iter().flatten().for_each(Wake::wake);
+    }
+}
+
+/// A task's waker.
+struct Ticket {
+    task: u64,
+    queued: AtomicBool,
+    ready: std::sync::Weak<Mutex<Vec<Arc<Ticket>>>>,
+}
+
+impl Wake for Ticket {
+    fn wake(self: Arc<Self>) {
+        if let Some(ready) = self.ready.upgrade().filter(|_| !self.queued.swap(true, Relaxed)) {
+            ready.lock().push(self);
+        }
+    }
+}
+
+struct Task {
+    process: Arc<Process>,
+    work: BoxFuture<'static, ()>,
+}
+
+pub struct Executor {
+    elapsed_micros: AtomicU64,
+    serial: AtomicU64,
+    ended: AtomicBool,
+    random: Mutex<Rng>,
+    history: Mutex<DefaultHasher>,
+    tasks: Mutex<BTreeMap<u64, Task>>,
+    ready: Arc<Mutex<Vec<Arc<Ticket>>>>,
+    timers: Mutex<BTreeMap<(Duration, u64), Waker>>,
+}
+
+impl Executor {
+    pub fn new(seed: u64) -> Self {
+        Self {
+            elapsed_micros: AtomicU64::new(0),
+            serial: AtomicU64::new(MAIN + 1),
+            ended: AtomicBool::new(false),
+            random: Mutex::new(Rng::seed_from_u64(seed)),
+            history: Mutex::default(),
+            tasks: Mutex::default(),
+            ready: Arc::default(),
+            timers: Mutex::default(),
+        }
+    }
+
+    pub fn elapsed(&self) -> Duration {
+        Duration::from_micros(self.elapsed_micros.load(Relaxed))
+    }
+
+    pub fn serial(&self) -> u64 {
+        self.serial.fetch_add(1, Relaxed)
+    }
+
+    pub fn draw<T>(&self, draw: impl FnOnce(&mut Rng) -> T) -> T {
+        draw(&mut self.random.lock())
+    }
+
+    pub fn chance(&self, probability: f64) -> bool {
+        probability > 0.0 && self.draw(|random| random.random_bool(probability))
+    }
+
+    pub fn span_in(&self, range: &Range<Duration>) -> Duration {
+        if range.is_empty() { range.start } else { self.draw(|random| random.random_range(range.clone())) }
+    }
+
+    pub fn note(&self, event: impl Hash) {
+        event.hash(&mut *self.history.lock());
+    }
+
+    pub fn fingerprint(&self) -> u64 {
+        self.history.lock().finish()
+    }
+
+    pub fn timer(self: &Arc<Self>, span: Duration) -> Timer {
+        self.timer_at(self.elapsed().saturating_add(span))
+    }
+
+    pub fn timer_at(self: &Arc<Self>, due: Duration) -> Timer {
+        Timer { executor: self.clone(), key: (due, self.serial()) }
+    }
+
+    pub fn spawn(&self, process: &Arc<Process>, work: BoxFuture<'static, ()>) {
+        if process.is_alive() && !self.ended.load(Relaxed) {
+            let task = self.serial();
+            self.tasks.lock().insert(task, Task { process: process.clone(), work });
+            self.enqueue(task);
+        }
+    }
+
+    /// Drops the process's tasks. Their destructors find it dead, and so can change nothing.
+    pub fn kill(&self, process: &Arc<Process>) {
+        process.alive.store(false, Relaxed);
+        let tasks: Vec<_> =
+            self.tasks.lock().extract_if(.., |_, task| Arc::ptr_eq(&task.process, process)).collect();
+        drop(tasks);
+    }
+
+    pub fn run<F: Future>(&self, main: F, time_limit: Duration) -> F::Output {
+        let _sweep = Sweep(self);
+        let mut main = pin!(main);
+        self.enqueue(MAIN);
+        loop {
+            let ticket = self.next();
+            assert!(self.elapsed() <= time_limit, "the simulation has not ended after {time_limit:?}");
+            if ticket.task != MAIN {
+                self.step(ticket);
+            } else if let Poll::Ready(value) = main.as_mut().poll(&mut Context::from_waker(&ticket.into())) {
+                return value;
+            }
+        }
+    }
+
+    fn enqueue(&self, task: u64) {
+        Arc::new(Ticket { task, queued: AtomicBool::new(false), ready: Arc::downgrade(&self.ready) }).wake();
+    }
+
+    /// Moves time on until some task is ready, and draws one.
+    fn next(&self) -> Arc<Ticket> {
+        let mut now = self.elapsed() + STEP;
+        loop {
+            self.elapsed_micros.store(now.as_nanos().div_ceil(1000).try_into().unwrap_or(u64::MAX), Relaxed);
+            let mut timers = self.timers.lock();
+            while let Some(timer) = timers.first_entry().filter(|timer| timer.key().0 <= now) {
+                timer.remove().wake();
+            }
+            let mut ready = self.ready.lock();
+            if !ready.is_empty() {
+                let choice = self.draw(|random| random.random_range(0..ready.len()));
+                let ticket = ready.swap_remove(choice);
+                ticket.queued.store(false, Relaxed);
+                self.note((now, ticket.task));
+                return ticket;
+            }
+            (now, _) = *timers.keys().next().expect("deadlock: every task waits, and no timer is set");
+        }
+    }
+
+    fn step(&self, ticket: Arc<Ticket>) {
+        let number = ticket.task;
+        let Some(mut task) = self.tasks.lock().remove(&number) else { return };
+        let mut held = task.process.held.lock();
+        let unfinished = if let Some(tickets) = &mut *held {
+            tickets.push(ticket);
+            drop(held);
+            true
+        } else {
+            drop(held);
+            let _inside = task.process.span.enter();
+            task.work.as_mut().poll(&mut Context::from_waker(&ticket.into())).is_pending()
+        };
+        if unfinished && task.process.is_alive() {
+            self.tasks.lock().insert(number, task);
+        }
+    }
+}
+
+/// Tasks hold hosts, which hold the executor, which holds the tasks. This breaks the ring at the end.
+struct Sweep<'a>(&'a Executor);
+
+impl Drop for Sweep<'_> {
+    fn drop(&mut self) {
+        self.0.ended.store(true, Relaxed);
+        let tasks = std::mem::take(&mut *self.0.tasks.lock());
+        drop(tasks);
+        let timers = std::mem::take(&mut *self.0.timers.lock());
+        drop(timers);
+    }
+}
+
+pub struct Timer {
+    executor: Arc<Executor>,
+    key: (Duration, u64),
+}
+
+impl Future for Timer {
+    type Output = ();
+
+    fn poll(self: Pin<&mut Self>, context: &mut Context) -> Poll<()> {
+        if self.executor.elapsed() >= self.key.0 {
+            return Poll::Ready(());
+        }
+        let _replaced = self.executor.timers.lock().insert(self.key, context.waker().clone());
+        Poll::Pending
+    }
+}
+
+impl Drop for Timer {
+    fn drop(&mut self) {
+        let _waker = self.executor.timers.lock().remove(&self.key);
+    }
+}

@@ -1,0 +1,166 @@
+//! A machine: a clock, a disk, and at most one running process.
+
+use crate::{
+    Weather,
+    disk::{DiskImage, Drive, Mounted},
+    executor::{Executor, Process},
+    network::{Port, Wires},
+};
+use bulkhead_host::{
+    Host,
+    backend::{Backends, Pool, Scheduler, Sleep},
+};
+use bulkhead_primitives::Time;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use rand::RngExt;
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicI64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+/// When every simulation starts: early in 2027.
+const START: Time = Time { unix_micros: 1_800_000_000_000_000 };
+/// A heavy task may have to wait for a thread.
+const HEAVY_WAIT_MAX: Duration = Duration::from_millis(2);
+
+#[derive(Clone)]
+pub struct Machine(Arc<Parts>);
+
+struct Parts {
+    name: Arc<str>,
+    executor: Arc<Executor>,
+    wires: Arc<Wires>,
+    drive: Arc<Drive>,
+    skew_micros: Arc<AtomicI64>,
+    process: Mutex<Option<Arc<Process>>>,
+}
+
+impl Machine {
+    pub(crate) fn new(name: &str, executor: &Arc<Executor>, wires: &Arc<Wires>) -> Self {
+        Self(Arc::new(Parts {
+            name: name.into(),
+            executor: executor.clone(),
+            wires: wires.clone(),
+            drive: Arc::new(Drive::new(executor.clone())),
+            skew_micros: Arc::default(),
+            process: Mutex::new(None),
+        }))
+    }
+
+    pub fn name(&self) -> &str {
+        &self.0.name
+    }
+
+    /// Starts a new process, after crashing the one that runs, if any.
+    pub fn boot(&self) -> Host {
+        self.crash();
+        let Parts { name, executor, wires, drive, skew_micros, .. } = &*self.0;
+        let process = Arc::new(Process::new(tracing::error_span!(parent: None, "on", machine = %name)));
+        *self.0.process.lock() = Some(process.clone());
+        Host::new(Backends {
+            disk: Arc::new(Mounted { drive: drive.clone(), process: process.clone() }),
+            network: Arc::new(Port { wires: wires.clone(), machine: name.clone(), process: process.clone() }),
+            scheduler: Arc::new(Core {
+                executor: executor.clone(),
+                process,
+                skew_micros: skew_micros.clone(),
+            }),
+        })
+    }
+
+    pub fn is_up(&self) -> bool {
+        self.0.process.lock().is_some()
+    }
+
+    /// Cuts the power. Tasks vanish, unsynced writes are lost or torn, and peers may be slow to notice.
+    pub fn crash(&self) {
+        let Some(process) = self.0.process.lock().take() else { return };
+        self.0.executor.kill(&process);
+        self.0.drive.lose_power();
+    }
+
+    /// Runs none of the process's tasks until [`Self::resume`]. Its clock goes on.
+    pub fn pause(&self) {
+        self.0.process.lock().iter().for_each(|process| process.pause());
+    }
+
+    pub fn resume(&self) {
+        self.0.process.lock().iter().for_each(|process| process.resume());
+    }
+
+    /// Crashes the machine and gives it an empty disk.
+    pub fn wipe(&self) {
+        self.restore(&DiskImage::default());
+    }
+
+    /// A backup: what is durable on the disk now.
+    pub fn image(&self) -> DiskImage {
+        self.0.drive.image()
+    }
+
+    /// Crashes the machine and puts a backup in its disk's place.
+    pub fn restore(&self, image: &DiskImage) {
+        self.crash();
+        self.0.drive.restore(image);
+    }
+
+    /// While the disk is full, writes fail, after perhaps writing a part.
+    pub fn set_disk_full(&self, full: bool) {
+        self.0.drive.set_full(full);
+    }
+
+    /// How long a flush may take. 2 ms, unless set.
+    pub fn set_flush_time_max(&self, span: Duration) {
+        self.0.drive.set_flush_time_max(span);
+    }
+
+    /// Sets the clock so far ahead of the true time, or behind it.
+    pub fn set_skew_millis(&self, millis: i64) {
+        self.0.skew_micros.store(millis * 1000, Relaxed);
+    }
+
+    /// Sets the weather for all that this machine sends, in place of the world's.
+    pub fn set_weather(&self, weather: Option<Weather>) {
+        self.0.wires.set_weather_of(self.name(), weather);
+    }
+}
+
+struct Core {
+    executor: Arc<Executor>,
+    process: Arc<Process>,
+    skew_micros: Arc<AtomicI64>,
+}
+
+impl Scheduler for Core {
+    fn now(&self) -> Time {
+        let Time { unix_micros } = START + self.executor.elapsed();
+        Time { unix_micros: unix_micros.saturating_add_signed(self.skew_micros.load(Relaxed)) }
+    }
+
+    fn sleep(&self, span: Duration) -> Sleep {
+        Box::pin(self.executor.timer(span))
+    }
+
+    fn spawn(&self, pool: Pool, mut task: BoxFuture<'static, ()>) {
+        if pool == Pool::Heavy {
+            let wait = self.executor.timer(self.executor.span_in(&(Duration::ZERO..HEAVY_WAIT_MAX)));
+            task = Box::pin(async {
+                wait.await;
+                task.await;
+            });
+        }
+        self.executor.spawn(&self.process, task);
+    }
+
+    fn parallelism(&self) -> usize {
+        2
+    }
+
+    fn entropy(&self) -> [u8; 32] {
+        self.executor.draw(|random| random.random())
+    }
+}

@@ -1,0 +1,185 @@
+//! Who can reach whom, and in what weather.
+
+use crate::{
+    executor::{Executor, Process},
+    pipe,
+};
+use bulkhead_host::backend::{Acceptor, Attempt, Connection, Network};
+use bulkhead_primitives::{PublicKey, SecretKey};
+use futures::{StreamExt, channel::mpsc};
+use parking_lot::Mutex;
+use std::{
+    collections::BTreeMap,
+    io::ErrorKind,
+    ops::Range,
+    sync::Arc,
+    task::{Context, Poll},
+    time::Duration,
+};
+
+/// How long an attempt to connect across a cut takes to fail.
+const CONNECT_TIMEOUT: Range<Duration> = Duration::from_millis(100)..Duration::from_secs(3);
+
+/// What happens to frames. The four chances are for each frame.
+#[derive(Debug, Clone, PartialEq)]
+pub struct Weather {
+    pub delay: Range<Duration>,
+    pub loss: f64,
+    pub repeat: f64,
+    /// The frame is held for up to `straggle_max` more, while later ones pass it.
+    pub straggle: f64,
+    pub straggle_max: Duration,
+    /// The connection breaks.
+    pub reset: f64,
+}
+
+impl Weather {
+    /// Every frame arrives once, in order, within a millisecond. The world starts so.
+    pub const CALM: Self = Self {
+        delay: Duration::from_micros(100)..Duration::from_millis(1),
+        loss: 0.0,
+        repeat: 0.0,
+        straggle: 0.0,
+        straggle_max: Duration::ZERO,
+        reset: 0.0,
+    };
+
+    pub const STORMY: Self = Self {
+        delay: Duration::from_millis(1)..Duration::from_millis(50),
+        loss: 0.05,
+        repeat: 0.05,
+        straggle: 0.05,
+        straggle_max: Duration::from_secs(3),
+        reset: 0.002,
+    };
+}
+
+pub struct Wires {
+    pub executor: Arc<Executor>,
+    state: Mutex<State>,
+}
+
+struct State {
+    weather: Weather,
+    local_weather: BTreeMap<String, Weather>,
+    cuts: BTreeMap<String, BTreeMap<String, u32>>,
+    /// Weak, so that a listener goes with its owner.
+    listeners: BTreeMap<String, std::sync::Weak<Listening>>,
+}
+
+struct Listening {
+    port: Port,
+    key: PublicKey,
+    arrivals: mpsc::UnboundedSender<Connection>,
+}
+
+impl Wires {
+    pub fn new(executor: Arc<Executor>) -> Self {
+        let (local_weather, cuts, listeners) = Default::default();
+        Self { executor, state: Mutex::new(State { weather: Weather::CALM, local_weather, cuts, listeners }) }
+    }
+
+    pub fn set_weather(&self, weather: Weather) {
+        self.state.lock().weather = weather;
+    }
+
+    pub fn set_weather_of(&self, machine: &str, weather: Option<Weather>) {
+        let local_weather = &mut self.state.lock().local_weather;
+        local_weather.remove(machine);
+        local_weather.extend(weather.map(|weather| (machine.into(), weather)));
+    }
+
+    pub fn weather_of(&self, machine: &str) -> Weather {
+        let state = self.state.lock();
+        state.local_weather.get(machine).unwrap_or(&state.weather).clone()
+    }
+
+    pub fn change_cuts(&self, from: &str, to: &str, change: i32) {
+        let mut state = self.state.lock();
+        let cuts = state.cuts.entry(from.into()).or_default().entry(to.into()).or_default();
+        *cuts = cuts.saturating_add_signed(change);
+    }
+
+    pub fn is_cut(&self, from: &str, to: &str) -> bool {
+        self.state.lock().cuts.get(from).and_then(|cuts| cuts.get(to)).is_some_and(|&cuts| cuts > 0)
+    }
+
+    fn listener(&self, address: &str) -> Option<Arc<Listening>> {
+        self.state
+            .lock()
+            .listeners
+            .get(address)?
+            .upgrade()
+            .filter(|listening| listening.port.process.is_alive())
+    }
+}
+
+/// The network as one process sees it.
+#[derive(Clone)]
+pub struct Port {
+    pub wires: Arc<Wires>,
+    pub machine: Arc<str>,
+    pub process: Arc<Process>,
+}
+
+impl Network for Port {
+    fn listen<'a>(&'a self, address: &'a str, key: &'a SecretKey) -> Attempt<'a, Box<dyn Acceptor>> {
+        Box::pin(async move {
+            let address = match address.strip_suffix(":0") {
+                Some(name) => format!("{name}:{}", 10_000 + self.wires.executor.serial()),
+                None => address.into(),
+            };
+            if self.wires.listener(&address).is_some() {
+                return Err(ErrorKind::AddrInUse.into());
+            }
+            let (arrivals, queue) = mpsc::unbounded();
+            let listening = Arc::new(Listening { port: self.clone(), key: key.public().clone(), arrivals });
+            self.wires.state.lock().listeners.insert(address.clone(), Arc::downgrade(&listening));
+            Ok(Box::new(Door { address, queue, _listening: listening }) as Box<dyn Acceptor>)
+        })
+    }
+
+    fn connect<'a>(
+        &'a self,
+        address: &'a str,
+        key: &'a SecretKey,
+        peer: &'a PublicKey,
+    ) -> Attempt<'a, Connection> {
+        Box::pin(async move {
+            let executor = &self.wires.executor;
+            executor.timer(2 * executor.span_in(&self.wires.weather_of(&self.machine).delay)).await;
+            let listening = self.wires.listener(address).filter(|_| self.process.is_alive());
+            let listening = listening.ok_or(ErrorKind::ConnectionRefused)?;
+            if self.wires.is_cut(&self.machine, &listening.port.machine) {
+                drop(listening);
+                executor.timer(executor.span_in(&CONNECT_TIMEOUT)).await;
+                return Err(ErrorKind::TimedOut.into());
+            }
+            if listening.key != *peer {
+                return Err(ErrorKind::PermissionDenied.into());
+            }
+            let (ours, theirs) = pipe::pair((self, key.public()), (&listening.port, peer));
+            listening.arrivals.unbounded_send(theirs).map_err(|_| ErrorKind::ConnectionRefused)?;
+            Ok(ours)
+        })
+    }
+}
+
+struct Door {
+    address: String,
+    queue: mpsc::UnboundedReceiver<Connection>,
+    _listening: Arc<Listening>,
+}
+
+impl Acceptor for Door {
+    fn address(&self) -> String {
+        self.address.clone()
+    }
+
+    fn poll_accept(&mut self, context: &mut Context) -> Poll<Connection> {
+        match self.queue.poll_next_unpin(context) {
+            Poll::Ready(Some(connection)) => Poll::Ready(connection),
+            _ => Poll::Pending,
+        }
+    }
+}

@@ -1,0 +1,166 @@
+//! A connection: one pipe each way, in which frames wait for their time.
+
+use crate::{Weather, executor::Timer, network::Port};
+use bulkhead_host::backend::{Attempt, Connection, Reader, Writer};
+use bulkhead_primitives::PublicKey;
+use bytes::Bytes;
+use futures::{FutureExt, task::AtomicWaker};
+use parking_lot::Mutex;
+use std::{
+    collections::BTreeMap,
+    future::poll_fn,
+    io::{self, ErrorKind},
+    sync::Arc,
+    task::{Context, Poll, ready},
+    time::Duration,
+};
+
+/// A writer waits while so much is unread, as it would for a socket's buffers.
+const UNREAD_BYTES_MAX: usize = 4 << 20;
+/// How long it can take to notice that a peer has lost power.
+const NOTICE_MAX: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+struct Pipe {
+    flow: Mutex<Flow>,
+    reader: AtomicWaker,
+    writer: AtomicWaker,
+}
+
+#[derive(Default)]
+struct Flow {
+    /// By the time at which they arrive.
+    frames: BTreeMap<(Duration, u64), Bytes>,
+    bytes: usize,
+    /// When the latest frame that keeps its place arrives. `None` before the first.
+    latest: Option<Duration>,
+    /// When the reader learns that nothing more will come.
+    end: Option<Duration>,
+    unread_for_ever: bool,
+}
+
+impl Pipe {
+    fn end_at(&self, moment: Duration) {
+        self.flow.lock().end.get_or_insert(moment);
+        self.reader.wake();
+    }
+}
+
+pub fn pair(a: (&Port, &PublicKey), b: (&Port, &PublicKey)) -> (Connection, Connection) {
+    let end =
+        |port: &Port, (far, peer): (&Port, &PublicKey), inward: &Arc<Pipe>, outward: &Arc<Pipe>| Connection {
+            peer: peer.clone(),
+            reader: Box::new(Inward { port: port.clone(), pipe: inward.clone(), timer: None }),
+            writer: Box::new(Outward {
+                port: port.clone(),
+                to: far.machine.clone(),
+                pipe: outward.clone(),
+                back: inward.clone(),
+            }),
+        };
+    let (there, back) = Default::default();
+    (end(a.0, b, &back, &there), end(b.0, a, &there, &back))
+}
+
+struct Inward {
+    port: Port,
+    pipe: Arc<Pipe>,
+    timer: Option<Timer>,
+}
+
+impl Reader for Inward {
+    fn poll_read(&mut self, context: &mut Context, frame_bytes_max: usize) -> Poll<io::Result<Bytes>> {
+        self.pipe.reader.register(context.waker());
+        let mut flow = self.pipe.flow.lock();
+        let arrival = flow.frames.keys().next().map(|&(arrival, _)| arrival);
+        let Some(due) = arrival.into_iter().chain(flow.end).min() else { return Poll::Pending };
+        ready!(self.timer.insert(self.port.wires.executor.timer_at(due)).poll_unpin(context));
+        let Some((_, frame)) = flow.frames.pop_first().filter(|_| arrival == Some(due)) else {
+            return Poll::Ready(Err(ErrorKind::ConnectionReset.into()));
+        };
+        flow.bytes -= frame.len();
+        self.pipe.writer.wake();
+        if frame.len() > frame_bytes_max {
+            tracing::warn!(path = "frame-over-the-limit", length = frame.len(), frame_bytes_max);
+            return Poll::Ready(Err(ErrorKind::InvalidData.into()));
+        }
+        Poll::Ready(Ok(frame))
+    }
+}
+
+impl Drop for Inward {
+    fn drop(&mut self) {
+        let mut flow = self.pipe.flow.lock();
+        (flow.unread_for_ever, flow.bytes) = (true, 0);
+        flow.frames.clear();
+        self.pipe.writer.wake();
+    }
+}
+
+struct Outward {
+    port: Port,
+    to: Arc<str>,
+    pipe: Arc<Pipe>,
+    back: Arc<Pipe>,
+}
+
+impl Outward {
+    fn send(&self, frame: Bytes, weather: &Weather, cut: bool) -> io::Result<()> {
+        let executor = &self.port.wires.executor;
+        executor.note(&frame);
+        let mut flow = self.pipe.flow.lock();
+        let first = flow.latest.is_none();
+        let lost = cut || executor.chance(weather.loss);
+        let arrival = executor.elapsed() + executor.span_in(&weather.delay);
+        if flow.end.is_some() || (lost && first) || executor.chance(weather.reset) {
+            drop(flow);
+            self.pipe.end_at(arrival);
+            self.back.end_at(arrival);
+            return Err(ErrorKind::ConnectionReset.into());
+        }
+        if lost || flow.unread_for_ever {
+            return Ok(());
+        }
+        let arrival = arrival.max(flow.latest.unwrap_or_default());
+        flow.latest = Some(arrival);
+        for _ in 0..1 + usize::from(!first && executor.chance(weather.repeat)) {
+            let straggles = !first && executor.chance(weather.straggle);
+            let extra = if straggles {
+                executor.span_in(&(Duration::ZERO..weather.straggle_max))
+            } else {
+                Duration::ZERO
+            };
+            flow.bytes += frame.len();
+            flow.frames.insert((arrival + extra, executor.serial()), frame.clone());
+        }
+        Ok(())
+    }
+}
+
+impl Writer for Outward {
+    fn write(&mut self, frames: Vec<Bytes>) -> Attempt<'_, ()> {
+        Box::pin(async move {
+            poll_fn(|context| {
+                self.pipe.writer.register(context.waker());
+                if self.pipe.flow.lock().bytes > UNREAD_BYTES_MAX { Poll::Pending } else { Poll::Ready(()) }
+            })
+            .await;
+            let Port { wires, machine, .. } = &self.port;
+            let (weather, cut) = (wires.weather_of(machine), wires.is_cut(machine, &self.to));
+            let outcome = frames.into_iter().try_for_each(|frame| self.send(frame, &weather, cut));
+            self.pipe.reader.wake();
+            outcome
+        })
+    }
+}
+
+impl Drop for Outward {
+    fn drop(&mut self) {
+        let Port { wires, machine, process } = &self.port;
+        let executor = &wires.executor;
+        let unnoticed = !process.is_alive() && executor.chance(0.5);
+        let delay = if unnoticed { Duration::ZERO..NOTICE_MAX } else { wires.weather_of(machine).delay };
+        let latest = self.pipe.flow.lock().latest.unwrap_or_default();
+        self.pipe.end_at(latest.max(executor.elapsed() + executor.span_in(&delay)));
+    }
+}

@@ -1,0 +1,84 @@
+//! What a journal promises, held against disks that tear, fill and lose power.
+
+use bulkhead_simulator::Simulation;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rand::RngExt;
+use std::{sync::Arc, time::Duration};
+
+fn record(life: u8, number: usize) -> Bytes {
+    [&[life][..], &number.to_le_bytes().repeat(number * 131 % 1500)].concat().into()
+}
+
+#[test]
+fn a_crash_keeps_a_prefix_that_includes_all_that_was_synced() {
+    let mut torn = 0;
+    for seed in 0..200 {
+        torn += Simulation::new(seed).run(|world| async move {
+            let machine = world.machine("a");
+            let written = Arc::new(Mutex::new((Vec::new(), 0)));
+            for life in 0..6 {
+                let host = machine.boot();
+                let (mut journal, found) = host.open_journal("j").await.unwrap();
+                let (appended, synced) =
+                    std::mem::replace(&mut *written.lock(), (found.clone(), found.len()));
+                assert!(found.len() >= synced && appended.starts_with(&found), "seed {seed}");
+                let (written, mut random) = (written.clone(), host.rng());
+                host.spawn(async move {
+                    for number in found.len().. {
+                        journal.append(record(life, number));
+                        written.lock().0.push(record(life, number));
+                        if random.random_ratio(1, 3) {
+                            journal.sync().await.unwrap();
+                            written.lock().1 = number + 1;
+                        }
+                    }
+                })
+                .detach();
+                world.sleep(Duration::from_micros(world.rng().random_range(0..8000))).await;
+            }
+            world.paths().get("disk-unsynced-write-at-crash").copied().unwrap_or(0)
+        });
+    }
+    assert!(torn > 500, "only {torn} writes were in flight at a crash");
+}
+
+#[test]
+fn after_one_failed_sync_none_succeeds() {
+    Simulation::new(0).run(|world| async move {
+        let machine = world.machine("a");
+        let (mut journal, _) = machine.boot().open_journal("j").await.unwrap();
+        machine.set_disk_full(true);
+        journal.append("lost".into());
+        assert!(journal.sync().await.is_err());
+        machine.set_disk_full(false);
+        assert!(journal.sync().await.is_err());
+    });
+}
+
+#[test]
+fn after_a_cancelled_sync_none_succeeds() {
+    Simulation::new(0).run(|world| async move {
+        let (mut journal, _) = world.host().open_journal("j").await.unwrap();
+        journal.append("lost".into());
+        assert!(world.host().timeout(Duration::ZERO, journal.sync()).await.is_none());
+        assert!(journal.sync().await.is_err());
+    });
+}
+
+#[test]
+fn a_disk_can_be_old_or_empty() {
+    Simulation::new(0).run(|world| async move {
+        let machine = world.machine("a");
+        let (mut journal, _) = machine.boot().open_journal("j").await.unwrap();
+        journal.append("old".into());
+        journal.sync().await.unwrap();
+        let backup = machine.image();
+        journal.append("new".into());
+        journal.sync().await.unwrap();
+        machine.restore(&backup);
+        assert_eq!(machine.boot().open_journal("j").await.unwrap().1, ["old"]);
+        machine.wipe();
+        assert!(machine.boot().journals().await.unwrap().is_empty());
+    });
+}

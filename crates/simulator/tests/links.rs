@@ -1,0 +1,133 @@
+//! Links, meshes and tasks in the simulated world.
+
+use bulkhead_host::{Event, Host, Limits, Mesh, commonware::Context};
+use bulkhead_primitives::{OperatorId, SecretKey};
+use bulkhead_simulator::{Simulation, Weather, World};
+use bytes::Bytes;
+use commonware_runtime::{Spawner, Supervisor};
+use futures::{StreamExt, channel::mpsc};
+use std::time::Duration;
+
+const LIMITS: Limits = Limits { frame_bytes: 100, queue_bytes: 10_000 };
+const SECOND: Duration = Duration::from_secs(1);
+
+fn key(number: u8) -> SecretKey {
+    SecretKey::from_seed(&[number; 32])
+}
+
+/// Runs one of two nodes. Each sends the other a count every 10 ms, and reports what it hears.
+fn counter(host: Host, me: u8) -> mpsc::UnboundedReceiver<u32> {
+    let (report, heard) = mpsc::unbounded();
+    let other = OperatorId(1 - me);
+    let node = host.clone();
+    host.spawn(async move {
+        let (mesh, mut inbox) = Mesh::new(&node, &key(me), LIMITS, Some("hello".into()));
+        mesh.route(other, &format!("node-{}:1", other.0), key(other.0).public());
+        let mut listener = node.listen(&format!("node-{me}:1"), &key(me)).await.expect("the address is free");
+        let door = async {
+            loop {
+                let mut link = listener.accept().await.admit(LIMITS);
+                if let Some(greeting) = link.receiver.recv().await {
+                    assert_eq!(greeting, "hello");
+                    mesh.adopt(other, link);
+                }
+            }
+        };
+        let talk = async {
+            for count in 0u32.. {
+                mesh.broadcast(Bytes::copy_from_slice(&count.to_le_bytes()));
+                node.sleep(SECOND / 100).await;
+            }
+        };
+        let hear = async {
+            loop {
+                if let (_, Event::Frame(frame)) = inbox.recv().await {
+                    report.unbounded_send(u32::from_le_bytes(frame[..].try_into().expect("a count"))).ok();
+                }
+            }
+        };
+        futures::join!(door, talk, hear)
+    })
+    .detach();
+    heard
+}
+
+async fn heard_in(world: &World, span: Duration, heard: &mut mpsc::UnboundedReceiver<u32>) -> Vec<u32> {
+    heard.take_until(world.sleep(span)).collect().await
+}
+
+async fn storm(world: World) -> (Vec<u32>, u64) {
+    world.set_weather(Weather::STORMY);
+    let mut heard = counter(world.machine("a").boot(), 0);
+    counter(world.machine("b").boot(), 1);
+    (heard_in(&world, 30 * SECOND, &mut heard).await, world.fingerprint())
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    assert_eq!(Simulation::new(1).run(storm), Simulation::new(1).run(storm));
+    assert_ne!(Simulation::new(1).run(storm).1, Simulation::new(2).run(storm).1);
+}
+
+#[test]
+fn a_storm_loses_repeats_and_reorders() {
+    let (mut heard, _) = Simulation::new(1).run(storm);
+    assert!(!heard.is_sorted());
+    heard.sort();
+    assert!(heard.windows(2).any(|pair| pair[0] == pair[1]));
+    assert!(heard.windows(2).any(|pair| pair[0] + 1 < pair[1]));
+}
+
+#[test]
+fn a_mesh_outlasts_a_cut_a_pause_and_a_crash() {
+    Simulation::new(0).run(|world| async move {
+        let (a, b) = (world.machine("a"), world.machine("b"));
+        let (mut at_a, mut at_b) = (counter(a.boot(), 0), counter(b.boot(), 1));
+        world.cut(&b, &a);
+        assert!(heard_in(&world, SECOND, &mut at_a).await.is_empty());
+        assert!(!heard_in(&world, SECOND, &mut at_b).await.is_empty());
+        world.mend(&b, &a);
+        assert!(!heard_in(&world, 6 * SECOND, &mut at_a).await.is_empty());
+
+        b.pause();
+        heard_in(&world, SECOND, &mut at_a).await;
+        assert!(heard_in(&world, SECOND, &mut at_a).await.is_empty());
+        b.resume();
+        assert!(!heard_in(&world, SECOND, &mut at_a).await.is_empty());
+
+        let mut at_b = counter(b.boot(), 1);
+        assert!(!heard_in(&world, 8 * SECOND, &mut at_b).await.is_empty());
+    });
+}
+
+#[test]
+fn a_peer_that_does_not_read_fills_only_its_own_queue() {
+    Simulation::new(0).run(|world| async move {
+        let host = world.host();
+        let _listener = host.listen("deaf:1", &key(0)).await.unwrap();
+        let link = host.connect("deaf:1", &key(1), key(0).public(), LIMITS).await.unwrap();
+        let mut taken = 0;
+        for _ in 0..100 {
+            taken += u32::from(link.sender.send(vec![0; 1 << 20].into()));
+            world.sleep(SECOND).await;
+        }
+        assert!((1..10).contains(&taken), "{taken}");
+    });
+}
+
+#[test]
+fn aborting_a_commonware_task_aborts_those_below_it_and_dropping_its_handle_does_not() {
+    Simulation::new(0).run(|world| async move {
+        let (alive, mut deaths) = mpsc::unbounded::<()>();
+        let parent = Context::new(&world.host()).spawn(|context| async move {
+            drop(context.child("below").spawn(|_| async move {
+                let _alive = alive;
+                std::future::pending::<()>().await;
+            }));
+            std::future::pending::<()>().await;
+        });
+        assert_eq!(world.host().timeout(SECOND, deaths.next()).await, None);
+        parent.abort();
+        assert_eq!(world.host().timeout(SECOND, deaths.next()).await, Some(None));
+    });
+}
