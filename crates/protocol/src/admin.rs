@@ -1,42 +1,136 @@
 //! The link between an operator's administrator and its control node.
 //!
 //! An administrator speaks for one operator. A change happens when five of them approve the same motion.
+//! Each frame is one message. Any request may be repeated, and a node that is behind answers only `Status`.
 
-use crate::motion::Motion;
+use crate::{
+    feed::Counters,
+    genesis::{Genesis, Unanimous},
+    motion::Motion,
+};
 use bulkhead_primitives::{DeploymentId, Digest, Epoch, OperatorId, Window};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+
+/// The largest encoded motion. Split long lists of bidders or auctions over several.
+pub const MOTION_BYTES_MAX: usize = 1_000_000;
+pub const FRAME_BYTES_MAX: usize = 64 << 20;
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
-    /// Answered once the log has enacted the motion, or at once if this operator will not approve it.
+    /// Answered once the log has enacted the motion, or as soon as this operator will not approve it.
     Approve(Motion),
     /// Closes a window now, at this operator, whatever the schedule says.
     Close(Window),
     Status,
+    Genesis,
+    /// The next megabyte or so of the log after this view. Start with 0.
+    Log {
+        after: u64,
+    },
+    /// Calls for new seeds now. The others join in once t + 1 have called. Answered with `Status`.
+    Renew {
+        epoch: Epoch,
+    },
+    /// Moves every shard off one of this operator's workers, or lets it have shards again. Answered with
+    /// `Status`.
+    Drain {
+        worker: String,
+        drain: bool,
+    },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reply {
-    Enacted { serial: u64 },
-    Declined { serial: u64, reason: String },
+    Enacted {
+        serial: u64,
+    },
+    Declined {
+        serial: u64,
+        reason: String,
+    },
     Closing(Window),
     Status(Box<Status>),
+    Genesis(Unanimous<Genesis>),
+    /// Each is an encoded `bulkhead_log::Final`. There are none at the end of the log.
+    Log {
+        after: u64,
+        finals: Vec<Bytes>,
+    },
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Status {
+    pub operator: Option<OperatorId>,
+    pub phase: Phase,
     /// `None` until the ceremony is over.
     pub genesis: Option<Digest>,
     pub epoch: Epoch,
+    /// The epochs whose seeds this operator has.
+    pub seeds: Vec<Epoch>,
+    /// While a ceremony goes on: whose part is missing, or does not match ours.
+    pub ceremony_awaits: Option<Vec<OperatorId>>,
+    /// Who is to make the log's next block.
     pub leader: Option<OperatorId>,
+    /// The view of the log's last final block.
+    pub log_tip: u64,
+    pub log_view: u64,
+    /// How many entries wait for a block.
+    pub log_pending: u64,
+    pub peers: Vec<PeerStatus>,
+    pub workers: Vec<WorkerStatus>,
     pub deployments: Vec<DeploymentStatus>,
+    /// The serial numbers of motions that this operator approves and the log has not enacted, each with the
+    /// operators known to approve.
+    pub motions: Vec<(u64, Vec<OperatorId>)>,
     pub named: Vec<OperatorId>,
+    pub sent_bytes: u64,
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Phase {
+    /// It has no genesis yet.
+    #[default]
+    Ceremony,
+    /// It has restarted, and waits for the log to record that.
+    Rejoining,
+    /// The same, from a disk that it knows to be empty or old. No grace period applies.
+    Rebuilding,
+    /// It votes, and is fetching results or seeds.
+    CatchingUp,
+    Ready,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PeerStatus {
+    pub operator: OperatorId,
+    /// `None` while it does not answer.
+    pub round_trip_us: Option<u64>,
+    pub voting: bool,
+    pub log_tip: Option<u64>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WorkerStatus {
+    pub address: String,
+    pub alive: bool,
+    pub draining: bool,
+    /// The shards placed on it.
+    pub shards: Vec<(DeploymentId, u16)>,
+    /// How many of them it has rejoined and takes bids for.
+    pub serving: u64,
+    pub counters: Counters,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DeploymentStatus {
     pub id: DeploymentId,
     pub name: String,
+    /// The earliest window whose inputs are not agreed.
     pub open: Window,
+    /// When it closes, in microseconds of Unix time; `None` if it is closed by hand.
+    pub closes: Option<u64>,
+    pub auctions: u64,
     pub published: Option<Window>,
 }

@@ -1,5 +1,6 @@
 //! How a cluster is founded, and how its seeds are renewed.
 
+use crate::incarnation::Life;
 use bulkhead_primitives::{Digest, Epoch, OperatorId, PublicKey, Roster, Signature, Statement};
 use serde::{Deserialize, Serialize};
 
@@ -46,10 +47,16 @@ impl Genesis {
     }
 }
 
+impl Statement for Genesis {
+    const DOMAIN: &'static str = "founding";
+}
+
 /// The commitments to one epoch's seeds.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NewEpoch {
     pub epoch: Epoch,
+    /// Each control node's life. A restart voids a ceremony, so an operator need keep the seeds of only one.
+    pub lives: Vec<Life>,
     pub seeds: Vec<Digest>,
 }
 

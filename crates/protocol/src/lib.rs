@@ -21,6 +21,7 @@ pub mod genesis;
 pub mod incarnation;
 pub mod ledger;
 pub mod motion;
+pub mod operator;
 pub mod receipt;
 pub mod record;
 pub mod results;

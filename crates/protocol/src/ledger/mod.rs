@@ -140,6 +140,10 @@ impl Ledger {
         self.incarnation(scope, operator).map_or(0, |incarnation| incarnation.statement.life)
     }
 
+    pub fn control_lives(&self) -> Vec<Life> {
+        self.roster.committee().operators().map(|operator| self.life(Scope::Control, operator)).collect()
+    }
+
     /// The seals that stand for a shard, in the order of the log: at most a quorum.
     pub fn seals(&self, shard: Shard) -> &[Signed<Seal>] {
         self.deployment(shard.window.deployment).map_or(&[], |deployment| deployment.seals(shard))
@@ -186,7 +190,10 @@ impl Ledger {
     pub fn allows(&self, entry: &Entry) -> Result<(), Rejection> {
         match entry {
             Entry::Motion(certificate) => self.allows_motion(&certificate.statement),
-            Entry::Epoch(Unanimous { statement, .. }) => is_next(statement.epoch, self.epoch()),
+            Entry::Epoch(Unanimous { statement, .. }) => {
+                is_next(statement.epoch, self.epoch())?;
+                if statement.lives == self.control_lives() { Ok(()) } else { Err(Rejection::Superseded) }
+            }
             Entry::Incarnation(Signed { statement, signer, .. }) => {
                 if let Scope::Shard { deployment, index } = statement.scope {
                     require(index < self.known(deployment)?.program.shards, "there is no such shard")?;

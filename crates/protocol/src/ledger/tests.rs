@@ -73,7 +73,7 @@ fn the_first_seal_ends_the_listing_whether_or_not_the_round_is_remembered() {
 #[test]
 fn a_new_epoch_starts_with_the_next_round_to_open() {
     let mut ledger = ledger(1);
-    let statement = NewEpoch { epoch: 1, seeds: Vec::new() };
+    let statement = NewEpoch { epoch: 1, lives: ledger.control_lives(), seeds: Vec::new() };
     let signatures = (0..7).map(|signer| sign(&ledger, OperatorId(signer), statement.clone()).signature);
     let signatures = signatures.collect();
     ledger.apply(&Entry::Epoch(Unanimous { statement, signatures })).unwrap();

@@ -1,0 +1,97 @@
+//! One operator's own configuration file, which its control node and its workers all read.
+//!
+//! Nothing in it has to match any other operator's. Paths are relative to the file.
+
+use bulkhead_primitives::PublicKey;
+use serde::{Deserialize, Serialize};
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Operator {
+    /// The identity key's file. It is the one thing to back up.
+    pub key: PathBuf,
+    /// The [`Cluster`](crate::genesis::Cluster) file.
+    pub cluster: PathBuf,
+    /// The key with which this operator's administrator approves motions.
+    pub admin: PublicKey,
+    #[serde(default)]
+    pub policy: Policy,
+    pub control: Process,
+    pub workers: Vec<Process>,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Process {
+    /// Where others reach it, as `host:port`.
+    pub address: String,
+    /// What it binds, if that is not `address`.
+    pub listen: Option<String>,
+    /// Where it keeps its data.
+    pub folder: PathBuf,
+    /// Where it serves `/metrics`, `/health` and `/ready` over plain HTTP, if anywhere.
+    pub monitor: Option<String>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Policy {
+    /// Whether a restarted node may go on with its own disk when the others cannot move without it.
+    pub grace: bool,
+    /// How long it waits before it does.
+    pub grace_ms: u64,
+    /// Makes no triples before the close.
+    pub cold: bool,
+    /// How long the log's leader may take, on top of the round trips that are measured.
+    pub leader_slack_ms: u64,
+    /// How often control nodes compare notes.
+    pub pulse_ms: u64,
+    /// How long a worker may be silent before its shards go to its siblings.
+    pub worker_lost_ms: u64,
+    /// How old seeds may get before this operator calls for new ones.
+    pub epoch_s: u64,
+    /// How long old seeds outlive their last use, so that recipients can still fetch their pad keys.
+    pub old_seeds_s: u64,
+}
+
+impl Default for Policy {
+    fn default() -> Self {
+        Self {
+            grace: true,
+            grace_ms: 5_000,
+            cold: false,
+            leader_slack_ms: 12,
+            pulse_ms: 200,
+            worker_lost_ms: 10_000,
+            epoch_s: 24 * 60 * 60,
+            old_seeds_s: 60 * 60,
+        }
+    }
+}
+
+impl Policy {
+    pub fn grace(&self) -> Option<Duration> {
+        self.grace.then_some(Duration::from_millis(self.grace_ms))
+    }
+}
+
+impl Process {
+    pub fn listen(&self) -> &str {
+        self.listen.as_deref().unwrap_or(&self.address)
+    }
+}
+
+impl Operator {
+    /// Resolves every path, given that of the file that this was read from.
+    pub fn read_from(mut self, file: &Path) -> Self {
+        let folders = self.workers.iter_mut().chain([&mut self.control]).map(|process| &mut process.folder);
+        for path in folders.chain([&mut self.key, &mut self.cluster]) {
+            *path = file.parent().unwrap_or(file).join(&path);
+        }
+        self
+    }
+}
