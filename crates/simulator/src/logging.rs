@@ -29,7 +29,11 @@ pub fn install(executor: &Arc<Executor>, paths: Paths) -> DefaultGuard {
             layer.with_timer(VirtualTime(executor.clone())).with_filter(filter_fn(wanted))
         },
     );
-    tracing::subscriber::set_default(tracing_subscriber::registry().with(counter.and_then(printer)))
+    let counting = tracing_subscriber::registry().with(counter);
+    match printer {
+        Some(printer) => tracing::subscriber::set_default(counting.with(printer)),
+        None => tracing::subscriber::set_default(counting),
+    }
 }
 
 struct VirtualTime(Arc<Executor>);
