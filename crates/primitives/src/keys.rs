@@ -4,7 +4,8 @@
 
 use crate::{Digest, codec};
 use commonware_codec::{Copying, DecodeExt};
-use commonware_cryptography::{BatchEntry, BatchVerifier, Signer, Verifier, ed25519};
+use commonware_cryptography::{BatchEntry, BatchVerifier};
+use commonware_cryptography_curve25519::signing::{self, SigningKey, VerifyingKey};
 use commonware_parallel::Sequential;
 use rand_core::CryptoRng;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
@@ -12,6 +13,8 @@ use std::{fmt, sync::Arc};
 use zeroize::Zeroizing;
 
 const NAMESPACE: &[u8] = b"bulkhead";
+/// Fewer signatures than this are quicker to check singly.
+const SMALLEST_BATCH: usize = 6;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 #[error("not an Ed25519 public key")]
@@ -23,7 +26,7 @@ pub struct SecretKey(Arc<KeyPair>);
 
 struct KeyPair {
     seed: Zeroizing<[u8; 32]>,
-    signer: ed25519::PrivateKey,
+    signer: SigningKey,
     public: PublicKey,
 }
 
@@ -35,8 +38,8 @@ impl SecretKey {
     }
 
     pub fn from_seed(seed: &[u8; 32]) -> Self {
-        let signer = ed25519::PrivateKey::decode(Copying(seed)).expect("any 32 bytes are a key");
-        let public = PublicKey(Arc::new(signer.public_key()));
+        let signer = SigningKey::decode(Copying(seed)).expect("any 32 bytes are a key");
+        let public = PublicKey(Arc::new(signer.verifying_key()));
         Self(Arc::new(KeyPair { seed: Zeroizing::new(*seed), signer, public }))
     }
 
@@ -57,11 +60,11 @@ impl SecretKey {
 }
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct PublicKey(Arc<ed25519::PublicKey>);
+pub struct PublicKey(Arc<VerifyingKey>);
 
 impl PublicKey {
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, BadKey> {
-        ed25519::PublicKey::decode(Copying(bytes)).map(|key| Self(Arc::new(key))).map_err(|_| BadKey)
+        VerifyingKey::decode(Copying(bytes)).map(|key| Self(Arc::new(key))).map_err(|_| BadKey)
     }
 
     pub fn to_bytes(&self) -> [u8; 32] {
@@ -112,8 +115,8 @@ impl<'de> Deserialize<'de> for PublicKey {
 pub struct Signature(#[serde(with = "codec::array")] pub [u8; 64]);
 
 impl Signature {
-    fn parse(&self) -> ed25519::Signature {
-        ed25519::Signature::decode(Copying(&self.0)).expect("any 64 bytes have the shape of a signature")
+    fn parse(&self) -> signing::Signature {
+        signing::Signature::decode(Copying(&self.0)).expect("any 64 bytes have the shape of a signature")
     }
 }
 
@@ -125,9 +128,9 @@ impl fmt::Debug for Signature {
 
 /// Says of each signature whether it holds. Far cheaper than checking them singly when all do.
 pub fn verify_together(claims: &[(&PublicKey, Digest, Signature)], random: &mut impl CryptoRng) -> Vec<bool> {
-    if claims.len() > 1 {
+    if claims.len() >= SMALLEST_BATCH {
         let parsed: Vec<_> = claims.iter().map(|(key, digest, sig)| (&*key.0, digest, sig.parse())).collect();
-        let all_hold = ed25519::PublicKey::verify_batch(
+        let all_hold = VerifyingKey::verify_batch(
             random,
             &parsed,
             |_, (public_key, digest, signature)| BatchEntry {
@@ -143,4 +146,34 @@ pub fn verify_together(claims: &[(&PublicKey, Digest, Signature)], random: &mut 
         }
     }
     claims.iter().map(|(key, digest, signature)| key.verify(digest, signature)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use commonware_cryptography::{Signer, ed25519};
+
+    #[test]
+    fn another_implementation_makes_the_same_keys_and_signatures() {
+        for count in 0..200u32 {
+            let (seed, digest) = (Digest::of("seed", &count).0, Digest::of("message", &count));
+            let (ours, theirs) =
+                (SecretKey::from_seed(&seed), ed25519::PrivateKey::decode(Copying(&seed)).unwrap());
+            assert_eq!(ours.public().to_bytes()[..], theirs.public_key()[..]);
+            assert_eq!(ours.sign(&digest).0[..], theirs.sign(NAMESPACE, &digest.0)[..]);
+        }
+    }
+
+    #[test]
+    fn a_batch_picks_out_the_one_bad_signature() {
+        let key = SecretKey::from_seed(&[1; 32]);
+        for (size, bad) in [(1, 0), (5, 4), (20, 7), (20, usize::MAX)] {
+            let claim = |place| {
+                let digest = Digest::of("message", &place);
+                (key.public(), if place == bad { Digest::ZERO } else { digest }, key.sign(&digest))
+            };
+            let verdicts = verify_together(&(0..size).map(claim).collect::<Vec<_>>(), &mut rand::rng());
+            assert_eq!(verdicts, (0..size).map(|place| place != bad).collect::<Vec<_>>());
+        }
+    }
 }
