@@ -1,0 +1,171 @@
+//! Turns all that the engine asks and tells into one queue.
+
+use super::{
+    Proof, Rules,
+    rules::{Certificate, Payload},
+};
+use crate::{Place, View};
+use bulkhead_primitives::{Digest, OperatorId};
+use bytes::Bytes;
+use commonware_actor::Feedback;
+use commonware_codec::Encode;
+use commonware_consensus::{
+    Automaton, CertifiableAutomaton, Relay, Reporter, Viewable,
+    simplex::{
+        Plan,
+        scheme::ed25519::Scheme,
+        types::{Activity, Attributable, Context},
+    },
+    types::Round,
+};
+use commonware_cryptography::{blake3, ed25519::PublicKey};
+use commonware_p2p::{BlockedSubscription, Blocker};
+use commonware_utils::{NZUsize, channel::ring};
+use tokio::sync::{mpsc, oneshot};
+
+pub(crate) enum Call {
+    /// We lead this view.
+    Propose(Turn),
+    /// Is there such a block, with this parent?
+    Verify {
+        place: Place,
+        parent: Place,
+        answer: oneshot::Sender<bool>,
+    },
+    /// Say when this notarized block is on our disk.
+    Certify {
+        place: Place,
+        answer: oneshot::Sender<bool>,
+    },
+    /// The engine is in this view or a later one, and the certificate would bring a peer there.
+    Entered {
+        view: View,
+        certificate: Bytes,
+    },
+    Finalized(Proof),
+    /// A participant has given up on a view.
+    Quit {
+        view: View,
+        voter: u32,
+    },
+    /// A peer sent something that no honest operator would.
+    Misbehaved(OperatorId),
+}
+
+pub(crate) struct Turn {
+    pub view: View,
+    pub parent: Place,
+    answer: oneshot::Sender<Payload>,
+}
+
+impl Turn {
+    pub fn is_over(&self) -> bool {
+        self.answer.is_closed()
+    }
+
+    pub fn propose(self, digest: Digest) {
+        self.answer.send(blake3::Digest(digest.0)).ok();
+    }
+}
+
+#[derive(Clone)]
+pub(super) struct Caller {
+    pub rules: Rules,
+    pub calls: mpsc::UnboundedSender<Call>,
+}
+
+impl Caller {
+    fn call(&self, call: Call) -> Feedback {
+        self.calls.send(call).map_or(Feedback::Closed, |()| Feedback::Ok)
+    }
+
+    fn ask<T>(
+        &self,
+        question: impl FnOnce(oneshot::Sender<T>) -> Call,
+    ) -> std::future::Ready<oneshot::Receiver<T>> {
+        let (answer, answered) = oneshot::channel();
+        self.call(question(answer));
+        std::future::ready(answered)
+    }
+
+    fn passed(&self, certificate: Certificate) -> Feedback {
+        self.call(Call::Entered { view: certificate.view().get() + 1, certificate: certificate.encode() })
+    }
+}
+
+fn place(view: commonware_consensus::types::View, payload: Payload) -> Place {
+    Place { view: view.get(), digest: Digest(payload.0) }
+}
+
+impl Automaton for Caller {
+    type Context = Context<Payload, PublicKey>;
+    type Digest = Payload;
+
+    fn propose(&mut self, context: Self::Context) -> impl Future<Output = oneshot::Receiver<Payload>> + Send {
+        let (view, parent) = (context.view().get(), place(context.parent.0, context.parent.1));
+        self.ask(|answer| Call::Propose(Turn { view, parent, answer }))
+    }
+
+    fn verify(
+        &mut self,
+        context: Self::Context,
+        payload: Payload,
+    ) -> impl Future<Output = oneshot::Receiver<bool>> + Send {
+        let parent = place(context.parent.0, context.parent.1);
+        self.ask(|answer| Call::Verify { place: place(context.view(), payload), parent, answer })
+    }
+}
+
+impl CertifiableAutomaton for Caller {
+    fn certify(
+        &mut self,
+        round: Round,
+        payload: Payload,
+    ) -> impl Future<Output = oneshot::Receiver<bool>> + Send {
+        self.ask(|answer| Call::Certify { place: place(round.view(), payload), answer })
+    }
+}
+
+impl Relay for Caller {
+    type Digest = Payload;
+    type PublicKey = PublicKey;
+    type Plan = Plan<PublicKey>;
+
+    /// A block is sent as it is made, before the engine hears of it.
+    fn broadcast(&mut self, _: Payload, _: Self::Plan) -> Feedback {
+        Feedback::Ok
+    }
+}
+
+impl Reporter for Caller {
+    type Activity = Activity<Scheme, Payload>;
+
+    fn report(&mut self, activity: Self::Activity) -> Feedback {
+        match activity {
+            Activity::Certification(notarization) => self.passed(Certificate::Notarization(notarization)),
+            Activity::Nullification(nullification) => self.passed(Certificate::Nullification(nullification)),
+            Activity::Finalization(finalization) => {
+                self.call(Call::Finalized(Proof::of(&finalization)));
+                self.passed(Certificate::Finalization(finalization))
+            }
+            Activity::Nullify(vote) => {
+                self.call(Call::Quit { view: vote.view().get(), voter: vote.signer().get() })
+            }
+            // A double vote is not guilt: a lost disk could explain it.
+            _ => Feedback::Ok,
+        }
+    }
+}
+
+impl Blocker for Caller {
+    type PublicKey = PublicKey;
+
+    fn block(&mut self, peer: PublicKey) -> Feedback {
+        self.rules.operator(&peer).map_or(Feedback::Ok, |peer| self.call(Call::Misbehaved(peer)))
+    }
+
+    /// Nobody is blocked for long enough to matter to the engine.
+    fn blocked(&mut self) -> BlockedSubscription<PublicKey> {
+        ring::channel(NZUsize!(1)).1
+    }
+}

@@ -1,0 +1,179 @@
+//! Commonware's Simplex. No other module names its types.
+
+mod calls;
+mod clock;
+mod rules;
+mod wire;
+
+pub(crate) use calls::{Call, Turn};
+pub(crate) use rules::{Proof, Rules, Vote};
+
+use crate::{Channel, Error, Place, View};
+use bulkhead_host::{Host, Mesh, commonware::Context};
+use bulkhead_primitives::{OperatorId, SecretKey};
+use bytes::Bytes;
+use calls::Caller;
+use clock::Paced;
+use commonware_codec::Encode;
+use commonware_consensus::{
+    Viewable,
+    simplex::{
+        self,
+        config::{Floor, ForwardPolicy, SkipBudget, SkipPolicy},
+        scheme::ed25519::Scheme,
+        types::Artifact,
+    },
+    types::{Epoch, ViewDelta},
+};
+use commonware_cryptography::{blake3, certificate::Verifier as _};
+use commonware_parallel::Sequential;
+use commonware_runtime::{Handle, ReadOptions, Supervisor, buffer::paged::CacheRef};
+use commonware_storage::journal::segmented::variable as journal;
+use commonware_utils::{NZDuration, NZU16, NZUsize};
+use rules::{Certificate, Payload};
+use std::{
+    collections::BTreeSet,
+    num::NonZeroUsize,
+    time::{Duration, SystemTime},
+};
+use tokio::sync::{mpsc, watch};
+
+/// The unit of the engine's time. How long it really lasts is up to [`Pace`](crate::pace::Pace).
+const TICK: Duration = Duration::from_secs(1);
+const PARTITION: &str = "log-votes";
+const BUFFER_BYTES: NonZeroUsize = NZUsize!(8192);
+
+fn page_cache() -> CacheRef {
+    CacheRef::new(NZU16!(4084), NZUsize!(16))
+}
+
+/// A running engine. Dropping it stops it.
+pub(crate) struct Engine {
+    rules: Rules,
+    time: watch::Sender<SystemTime>,
+    inlets: [wire::Inlet; 3],
+    calls: mpsc::UnboundedReceiver<Call>,
+    handle: Handle<()>,
+}
+
+impl Engine {
+    /// Starts to vote above `tip`, which has this certificate unless it is the genesis.
+    pub fn start(
+        host: &Host,
+        rules: &Rules,
+        key: &SecretKey,
+        mesh: &Mesh,
+        tip: Place,
+        certificate: Option<&Bytes>,
+    ) -> Self {
+        let (caller, calls) = mpsc::unbounded_channel();
+        let caller = Caller { rules: rules.clone(), calls: caller };
+        let floor = certificate.and_then(|certificate| rules.decode(certificate));
+        let config = simplex::Config {
+            scheme: rules.signer(key),
+            elector: rules.clone(),
+            blocker: caller.clone(),
+            automaton: caller.clone(),
+            relay: caller.clone(),
+            reporter: caller,
+            track_historical_votes: false,
+            strategy: Sequential,
+            partition: PARTITION.into(),
+            mailbox_size: NZUsize!(256),
+            epoch: Epoch::zero(),
+            floor: floor.map_or(Floor::Genesis(blake3::Digest(tip.digest.0)), Floor::Finalized),
+            replay_buffer: BUFFER_BYTES,
+            write_buffer: BUFFER_BYTES,
+            page_cache: page_cache(),
+            leader_timeout: TICK,
+            certification_timeout: 2 * TICK,
+            timeout_retry: TICK,
+            view_retention: ViewDelta::new(8),
+            // For a leader that gives up or proposes nonsense. Who is inactive we judge ourselves.
+            skip: SkipPolicy::Enabled { timeout: u32::MAX * TICK, budget: SkipBudget::Participants },
+            fetch_timeout: NZDuration!(2 * TICK),
+            fetch_retry_delay: TICK,
+            forward: ForwardPolicy::Disabled,
+        };
+        let (time, clock) = watch::channel(SystemTime::UNIX_EPOCH);
+        let runtime = Paced { inner: Context::new(host).child("simplex"), time: clock };
+        let [votes, certificates, resolver] = [Channel::Votes, Channel::Certificates, Channel::Resolver]
+            .map(|channel| wire::connect(rules, mesh, channel));
+        let handle = simplex::Engine::new(runtime, config).start(votes.1, certificates.1, resolver.1);
+        Self { rules: rules.clone(), time, inlets: [votes.0, certificates.0, resolver.0], calls, handle }
+    }
+
+    pub fn tick(&self) {
+        self.time.send_modify(|now| *now += TICK);
+    }
+
+    pub fn hear(&self, from: OperatorId, channel: Channel, frame: Bytes) {
+        self.inlets[channel as usize].push(from, frame);
+    }
+
+    /// Passes on a finalization that came to us while catching up.
+    pub fn hear_of_final(&self, from: OperatorId, certificate: &Bytes) {
+        if let Some(finalization) = self.rules.decode(certificate) {
+            self.hear(from, Channel::Certificates, Certificate::Finalization(finalization).encode());
+        }
+    }
+
+    /// Cancelling this loses nothing.
+    pub async fn call(&mut self) -> Result<Call, Error> {
+        tokio::select! {
+            biased;
+            Some(call) = self.calls.recv() => Ok(call),
+            _ = &mut self.handle => Err(Error::Stopped),
+        }
+    }
+}
+
+impl Drop for Engine {
+    fn drop(&mut self) {
+        self.handle.abort();
+    }
+}
+
+/// The votes that our disk knows we cast.
+pub(crate) struct Memory {
+    /// Votes up to this view are of no more consequence, and may have been pruned.
+    settled: View,
+    votes: BTreeSet<Vote>,
+}
+
+impl Memory {
+    /// Reads the engine's journal. The engine must not be running.
+    pub async fn read(host: &Host, rules: &Rules, archived: View) -> Result<Self, Error> {
+        let damaged = |error: commonware_storage::journal::Error| Error::Damaged(error.to_string());
+        let config = journal::Config {
+            partition: PARTITION.into(),
+            compression: None,
+            codec_config: rules.verifier().certificate_codec_config(),
+            page_cache: page_cache(),
+            write_buffer: BUFFER_BYTES,
+        };
+        let runtime = Context::new(host).child("votes");
+        let journal =
+            journal::Journal::<_, Artifact<Scheme, Payload>>::init(runtime, config).await.map_err(damaged)?;
+        let mut replay =
+            journal.replay(0, 0, BUFFER_BYTES, ReadOptions::DONT_CACHE).await.map_err(damaged)?;
+        let mut memory = Self { settled: archived, votes: BTreeSet::new() };
+        while let Some(item) = replay.next().await {
+            let (.., artifact) = item.map_err(damaged)?;
+            let view = artifact.view().get();
+            match artifact {
+                Artifact::Notarize(_) => memory.votes.extend([Vote::Notarize(view)]),
+                Artifact::Nullify(_) => memory.votes.extend([Vote::Nullify(view)]),
+                Artifact::Finalize(_) => memory.votes.extend([Vote::Finalize(view)]),
+                Artifact::Finalization(_) => memory.settled = memory.settled.max(view),
+                _ => {}
+            }
+        }
+        replay.finish().map_err(damaged)?;
+        Ok(memory)
+    }
+
+    pub fn has_forgotten(&self, vote: Vote) -> bool {
+        vote.view() > self.settled && !self.votes.contains(&vote)
+    }
+}

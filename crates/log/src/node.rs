@@ -1,0 +1,353 @@
+//! The task that ties the log's parts together.
+//!
+//! An entry's way, in hops and syncs: to the leader (1 hop); the leader's vote is synced and goes out with
+//! the block (2); each vote to notarize is synced and sent (3); each vote to finalize likewise (4); the
+//! engine syncs the finalization; and the block is delivered. The shelf's sync overlaps the third hop.
+
+mod gossip;
+
+use crate::{
+    Block, Config, Error, Final, Message, Place, Status, View,
+    archive::{Archive, Job},
+    chain::{Chain, Step},
+    engine::{Call, Engine, Memory, Rules, Turn},
+    leader,
+    pace::{Outlook, Pace},
+    peers::Peers,
+    pool::Pool,
+    shelf::{Keep, Shelf},
+};
+use bulkhead_host::{Host, Inbox, Mesh, Task};
+use bulkhead_primitives::{Digest, OperatorId, Time, codec};
+use bytes::Bytes;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
+    sync::Arc,
+    time::Duration,
+};
+use tokio::sync::{Semaphore, mpsc, oneshot, watch};
+
+/// After so many views without a block, a leader makes an empty one, which lets the engine forget them.
+const BARREN_VIEWS_MAX: View = 16;
+
+pub(crate) enum Command {
+    Submit(Bytes),
+    Vote,
+    Read(View, oneshot::Sender<Vec<Final>>),
+}
+
+pub(crate) struct Node {
+    host: Host,
+    config: Config,
+    rules: Rules,
+    mesh: Mesh,
+    chain: Chain,
+    pool: Pool,
+    peers: Peers,
+    pace: Pace,
+    disk: Disk,
+    memory: Memory,
+    forgot_votes: bool,
+    /// We vote as soon as the archive has synced this view.
+    vote_from: Option<View>,
+    engine: Option<Engine>,
+    /// The certificate that let the engine into its view.
+    ticket: Option<Bytes>,
+    lead: Option<Lead>,
+    /// What the engine has asked about blocks that we lack.
+    questions: BTreeMap<Place, Vec<Question>>,
+    /// A final block that we lack.
+    gap: Option<Place>,
+    deliveries: mpsc::Sender<Final>,
+    status: watch::Sender<Status>,
+}
+
+struct Disk {
+    archive: mpsc::Sender<Job>,
+    archived: watch::Receiver<View>,
+    /// Each peer may have the archive do a couple of reads at a time.
+    readers: BTreeMap<OperatorId, Arc<Semaphore>>,
+    shelf: mpsc::UnboundedSender<Keep>,
+    task: Task<Result<((), ()), Error>>,
+}
+
+/// Our turn to lead.
+struct Lead {
+    turn: Turn,
+    /// When we first had a reason to propose.
+    since: Option<Time>,
+}
+
+enum Question {
+    Verify { parent: Place, answer: oneshot::Sender<bool> },
+    Certify { answer: oneshot::Sender<bool> },
+}
+
+impl Node {
+    pub async fn open(
+        host: &Host,
+        config: Config,
+        mesh: Mesh,
+        deliveries: mpsc::Sender<Final>,
+        mut replay: impl FnMut(&Final),
+    ) -> Result<Self, Error> {
+        let (committee, rules) = (config.roster.committee(), Rules::new(&config.roster));
+        let (mut chain, mut pool) =
+            (Chain::new(Place::genesis(&config.roster)), Pool::new(committee, config.me));
+        let archive = Archive::open(host, |stored| {
+            chain.restore(stored)?;
+            pool.settle(stored);
+            replay(stored);
+            Ok(())
+        })
+        .await?;
+        let tip = chain.tip().view;
+        let (shelf, candidates) = Shelf::open(host, tip).await?;
+        candidates.into_iter().for_each(|block| chain.add_candidate(block.place(), block));
+        Ok(Self {
+            host: host.clone(),
+            memory: Memory::read(host, &rules, tip).await?,
+            disk: Disk::start(host, &config, archive, shelf, tip),
+            peers: Peers::new(committee, config.me, config.timing),
+            pace: Pace::new(committee, config.timing, tip + 1),
+            status: watch::Sender::new(Status { tip, view: tip + 1, ..Status::default() }),
+            forgot_votes: false,
+            vote_from: None,
+            engine: None,
+            ticket: None,
+            lead: None,
+            questions: BTreeMap::new(),
+            gap: None,
+            config,
+            rules,
+            mesh,
+            chain,
+            pool,
+            deliveries,
+        })
+    }
+
+    pub fn watch(&self) -> watch::Receiver<Status> {
+        self.status.subscribe()
+    }
+
+    pub async fn run(
+        mut self,
+        mut inbox: Inbox,
+        mut commands: mpsc::UnboundedReceiver<Command>,
+    ) -> Result<Infallible, Error> {
+        let (mut pulse, mut alarm) = (self.host.sleep(Duration::ZERO), Time::NEVER);
+        loop {
+            tokio::select! {
+                biased;
+                outcome = &mut self.disk.task => return outcome.and(Err(Error::Stopped)),
+                call = next_call(&mut self.engine) => self.serve(call?),
+                Some(command) = commands.recv() => self.obey(command),
+                Ok(()) = self.disk.archived.changed(), if self.vote_from.is_some() => {}
+                () = &mut pulse => {
+                    pulse = self.host.sleep(self.config.timing.pulse);
+                    self.pulse();
+                }
+                (from, event) = inbox.recv() => self.hear(from, event).await?,
+                () = self.host.sleep_until(alarm) => {}
+            }
+            self.deliver().await?;
+            self.start_voting_if_due();
+            alarm = self.propose_if_due().min(self.tick_if_due());
+            self.publish();
+        }
+    }
+
+    fn obey(&mut self, command: Command) {
+        let tip = self.chain.tip().view;
+        match command {
+            Command::Submit(entry) => {
+                if self.pool.add(self.config.me, tip, entry.clone(), self.host.now()) {
+                    self.broadcast(&Message::Entry { tip, entry });
+                } else {
+                    tracing::warn!(bytes = entry.len(), "an entry is over the log's limits, and was dropped");
+                }
+            }
+            Command::Vote if self.engine.is_none() => self.vote_from = Some(tip),
+            Command::Vote => {}
+            Command::Read(after, answer) => {
+                let (archive, answer) = (self.disk.archive.clone(), |finals| drop(answer.send(finals)));
+                self.host
+                    .spawn(async move { archive.send(Job::Read(after, Box::new(answer))).await.ok() })
+                    .detach();
+            }
+        }
+    }
+
+    /// The fence must be on our disk first, or after one more crash we might vote below it.
+    fn start_voting_if_due(&mut self) {
+        if self.vote_from.take_if(|view| *view <= *self.disk.archived.borrow()).is_some() {
+            let (tip, certificate) = (self.chain.tip(), self.chain.certificate());
+            tracing::info!(above = tip.view, "voting in the log");
+            self.engine =
+                Some(Engine::start(&self.host, &self.rules, &self.config.key, &self.mesh, tip, certificate));
+            self.pace = Pace::new(self.config.roster.committee(), self.config.timing, tip.view + 1);
+            self.pulse();
+        }
+    }
+
+    fn serve(&mut self, call: Call) {
+        match call {
+            Call::Propose(turn) => self.lead = Some(Lead { turn, since: None }),
+            Call::Verify { place, parent, answer } => self.ask(place, Question::Verify { parent, answer }),
+            Call::Certify { place, answer } => self.ask(place, Question::Certify { answer }),
+            Call::Entered { view, certificate } => {
+                if self.pace.enter(view) {
+                    self.ticket = Some(certificate);
+                }
+            }
+            Call::Finalized(proof) => self.chain.add_proof(proof),
+            Call::Quit { view, voter } => self.pace.quit(view, voter),
+            Call::Misbehaved(peer) => self.shun(peer),
+        }
+    }
+
+    /// Answers the engine if we have the block, and otherwise sends for it.
+    fn ask(&mut self, place: Place, question: Question) {
+        let Some(block) = self.chain.candidate(&place) else {
+            // About a view that is already decided, the engine will soon stop caring.
+            if place.view > self.chain.tip().view {
+                self.questions.entry(place).or_default().push(question);
+                self.broadcast(&Message::Want(place));
+            }
+            return;
+        };
+        let done = match question {
+            Question::Certify { answer } => Some(answer),
+            Question::Verify { parent, answer } => {
+                answer.send(block.parent == parent).ok();
+                None
+            }
+        };
+        self.disk.shelf.send(Keep { place, block: block.clone(), done }).ok();
+    }
+
+    fn add_candidate(&mut self, place: Place, block: Block) {
+        self.chain.add_candidate(place, block);
+        for question in self.questions.remove(&place).unwrap_or_default() {
+            self.ask(place, question);
+        }
+    }
+
+    async fn deliver(&mut self) -> Result<(), Error> {
+        loop {
+            let delivered = match self.chain.advance()? {
+                Step::Final(delivered) => delivered,
+                Step::Missing(place) => {
+                    if self.gap.replace(place) != Some(place) {
+                        self.broadcast(&Message::Want(place));
+                    }
+                    return Ok(());
+                }
+                Step::Done => {
+                    self.gap = None;
+                    return Ok(());
+                }
+            };
+            self.deliveries.send(delivered.clone()).await.ok();
+            self.pool.settle(&delivered);
+            self.pace.finalized();
+            self.questions.retain(|place, _| place.view > delivered.view());
+            self.tell_followers(&delivered);
+            self.disk.archive.send(Job::Append(delivered)).await.ok();
+        }
+    }
+
+    /// Proposes if we lead and it is time. Otherwise says when it will be.
+    fn propose_if_due(&mut self) -> Time {
+        self.lead.take_if(|lead| lead.turn.is_over());
+        let Some(Lead { turn, since }) = &mut self.lead else { return Time::NEVER };
+        if self.pool.len() == 0 && turn.view.saturating_sub(self.chain.tip().view) <= BARREN_VIEWS_MAX {
+            *since = None;
+            return Time::NEVER;
+        }
+        let (now, patience) = (self.host.now(), self.pace.patience(self.peers.round_trip()));
+        let in_flight = self.chain.in_flight(turn.parent);
+        // Entries come in bunches, so we wait a moment for the rest. An empty block is only for when the
+        // one before it was notarized and has not become final by itself.
+        let wait =
+            if self.pool.has_any_but(&in_flight) { self.config.timing.slack / 12 } else { patience / 2 };
+        let due = *since.insert(since.map_or(now, |since| since.min(now))) + wait;
+        if now < due {
+            return due;
+        }
+        self.propose(in_flight);
+        Time::NEVER
+    }
+
+    fn propose(&mut self, in_flight: BTreeSet<Digest>) {
+        let Some(Lead { turn, .. }) = self.lead.take() else { return };
+        let block = Block { view: turn.view, parent: turn.parent, entries: self.pool.fill_block(in_flight) };
+        let place = block.place();
+        self.broadcast(&Message::Block(block.clone()));
+        turn.propose(place.digest);
+        self.disk.shelf.send(Keep { place, block: block.clone(), done: None }).ok();
+        self.add_candidate(place, block);
+    }
+
+    /// Ticks the engine's clock if it is time. Says when it next will be.
+    fn tick_if_due(&mut self) -> Time {
+        let Some(engine) = &self.engine else { return Time::NEVER };
+        let (now, view) = (self.host.now(), self.pace.view());
+        let outlook = Outlook {
+            now,
+            has_work: self.pool.len() > 0 || self.chain.has_candidate_for(view),
+            leader_is_suspect: self.peers.is_suspect(leader(self.config.roster.committee(), view), now),
+            round_trip: self.peers.round_trip(),
+        };
+        loop {
+            match self.pace.poll(outlook) {
+                Ok(()) => engine.tick(),
+                Err(due) => return due,
+            }
+            tracing::debug!(view, outlook.leader_is_suspect, "tick");
+        }
+    }
+
+    fn publish(&self) {
+        let tip = self.chain.tip().view;
+        self.status.send_replace(Status {
+            tip,
+            view: self.pace.view().max(tip + 1),
+            voting: self.engine.is_some(),
+            pending_entries: self.pool.len(),
+            forgot_votes: self.forgot_votes,
+            peers: self.peers.status(self.host.now()),
+        });
+    }
+
+    fn broadcast(&self, message: &Message) {
+        self.mesh.broadcast(codec::encode(message));
+    }
+
+    fn send(&self, to: OperatorId, message: &Message) {
+        self.mesh.send(to, codec::encode(message));
+    }
+}
+
+impl Disk {
+    fn start(host: &Host, config: &Config, archive: Archive, shelf: Shelf, tip: View) -> Self {
+        let (archive_jobs, archive_queue) = mpsc::channel(256);
+        let (shelf_jobs, shelf_queue) = mpsc::unbounded_channel();
+        let (durable, archived) = watch::channel(tip);
+        let (archive, shelf) =
+            (archive.run(archive_queue, durable), shelf.run(shelf_queue, archived.clone()));
+        let task = host.spawn(async { tokio::try_join!(biased; shelf, archive) });
+        let readers =
+            config.roster.committee().peers(config.me).map(|peer| (peer, Arc::new(Semaphore::new(2))));
+        Self { archive: archive_jobs, archived, readers: readers.collect(), shelf: shelf_jobs, task }
+    }
+}
+
+async fn next_call(engine: &mut Option<Engine>) -> Result<Call, Error> {
+    match engine {
+        Some(engine) => engine.call().await,
+        None => std::future::pending().await,
+    }
+}

@@ -1,0 +1,222 @@
+//! What a node says to its peers and makes of what they say: entries, blocks, pulses and catching up.
+
+use super::{Node, Question};
+use crate::{
+    BLOCK_BYTES_MAX, Block, Channel, Error, Final, Message, Place, Pulse, View, archive::Job, engine::Vote,
+    leader,
+};
+use bulkhead_host::Event;
+use bulkhead_primitives::{OperatorId, codec};
+use bytes::Bytes;
+
+/// How far ahead of our own view a leader's block is kept without our having asked for it.
+const VIEWS_AHEAD_MAX: View = 8;
+const VOTE_BYTES_MAX: usize = 256;
+
+impl Node {
+    pub(super) async fn hear(&mut self, from: OperatorId, event: Event) -> Result<(), Error> {
+        let now = self.host.now();
+        let Some(peer) = self.peers.get(from) else { return Ok(()) };
+        match event {
+            Event::Connected => self.greet(from),
+            Event::Disconnected => peer.disconnected(),
+            Event::Frame(_) if peer.is_shunned(now) => {}
+            Event::Frame(frame) => {
+                if let Ok(message) = codec::decode(&frame) {
+                    self.consider(from, message).await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn consider(&mut self, from: OperatorId, message: Message) -> Result<(), Error> {
+        let now = self.host.now();
+        match message {
+            Message::Engine(channel, frame) => self.pass_to_engine(from, channel, frame),
+            Message::Entry { tip, entry } => drop(self.pool.add(from, tip, entry, now)),
+            Message::Block(block) => self.consider_block(from, block),
+            Message::Want(place) => self.supply_block(from, place),
+            Message::Since(view) => {
+                self.read_for(from, view, |finals| Some(Message::Finals(fit_in_frame(finals))))
+            }
+            Message::Finals(finals) => self.catch_up(from, finals).await?,
+            Message::Pulse(pulse) => self.consider_pulse(from, pulse),
+            Message::Echo(sent) => self.peers.get(from).into_iter().for_each(|peer| peer.echoed(sent, now)),
+        }
+        Ok(())
+    }
+
+    pub(super) fn shun(&mut self, operator: OperatorId) {
+        let now = self.host.now();
+        if let Some(peer) = self.peers.get(operator).filter(|peer| !peer.is_shunned(now)) {
+            tracing::warn!(%operator, "ignoring a peer for a while: it sent the log something invalid");
+            peer.shun(now);
+        }
+    }
+
+    fn pass_to_engine(&mut self, from: OperatorId, channel: Channel, frame: Bytes) {
+        if let Some(peer) =
+            self.peers.get(from).filter(|_| channel == Channel::Votes && frame.len() <= VOTE_BYTES_MAX)
+        {
+            peer.last_vote = Some(frame.clone());
+        }
+        if let Some(engine) = &self.engine {
+            engine.hear(from, channel, frame);
+        }
+    }
+
+    fn consider_block(&mut self, from: OperatorId, block: Block) {
+        let place = block.place();
+        let proposed = from == leader(self.config.roster.committee(), block.view)
+            && block.view <= self.pace.view() + VIEWS_AHEAD_MAX
+            && !self.chain.has_candidate_for(block.view);
+        let wanted = self.gap == Some(place) || self.questions.contains_key(&place);
+        if block.is_well_formed() && (proposed || wanted) {
+            self.add_candidate(place, block);
+        }
+    }
+
+    fn supply_block(&mut self, to: OperatorId, place: Place) {
+        if let Some(block) = self.chain.candidate(&place) {
+            self.send(to, &Message::Block(block.clone()));
+        } else if (1..=self.chain.tip().view).contains(&place.view) {
+            self.read_for(to, place.view - 1, move |finals| {
+                let mut blocks = finals.into_iter().flat_map(|stored| stored.blocks);
+                blocks.find(|block| block.view == place.view).map(Message::Block)
+            });
+        }
+    }
+
+    /// Answers a peer out of the archive, unless it is busy with that peer already.
+    fn read_for(
+        &self,
+        to: OperatorId,
+        after: View,
+        answer: impl FnOnce(Vec<Final>) -> Option<Message> + Send + 'static,
+    ) {
+        let Some(turn) = self.disk.readers.get(&to).and_then(|turns| turns.clone().try_acquire_owned().ok())
+        else {
+            return;
+        };
+        let mesh = self.mesh.clone();
+        let reply = move |finals| {
+            if let Some(message) = answer(finals) {
+                mesh.send(to, codec::encode(&message));
+            }
+            drop(turn);
+        };
+        self.disk.archive.try_send(Job::Read(after, Box::new(reply))).ok();
+    }
+
+    async fn catch_up(&mut self, from: OperatorId, finals: Vec<Final>) -> Result<(), Error> {
+        let before = self.chain.tip();
+        for offered in finals {
+            if !self.chain.would_take(&offered) {
+                continue;
+            }
+            let Some(proof) =
+                self.rules.check(&offered.certificate).filter(|proof| proof.place.view == offered.view())
+            else {
+                self.shun(from);
+                break;
+            };
+            self.recall(self.rules.vote_in(&proof, self.config.me));
+            self.chain.take(proof, offered.blocks);
+            self.deliver().await?;
+            self.host.yield_now().await;
+        }
+        let tip = self.chain.tip();
+        if tip == before {
+            return Ok(());
+        }
+        if let (Some(engine), Some(certificate)) = (&self.engine, self.chain.certificate()) {
+            engine.hear_of_final(from, certificate);
+        }
+        if self.peers.get(from).is_some_and(|peer| peer.tip > Some(tip.view)) {
+            self.send(from, &Message::Since(tip.view));
+        }
+        Ok(())
+    }
+
+    /// Compares a vote of ours that a peer has shown with what our disk held when we started.
+    fn recall(&mut self, shown: Option<Vote>) {
+        self.forgot_votes |=
+            self.engine.is_none() && shown.is_some_and(|vote| self.memory.has_forgotten(vote));
+    }
+
+    /// Followers run no engine, and would otherwise hear of a block only with the next pulse.
+    pub(super) fn tell_followers(&self, delivered: &Final) {
+        for follower in self.peers.followers().filter(|_| self.engine.is_some()) {
+            self.send(follower, &Message::Finals(fit_in_frame(vec![delivered.clone()])));
+        }
+    }
+
+    fn consider_pulse(&mut self, from: OperatorId, pulse: Pulse) {
+        self.send(from, &Message::Echo(pulse.sent));
+        if let Some(vote) = pulse.your_vote.filter(|_| self.engine.is_none() && !self.forgot_votes) {
+            self.recall(self.rules.check_vote(&vote, self.config.me));
+        }
+        if let Some(peer) = self.peers.get(from) {
+            (peer.tip, peer.voting) = (Some(pulse.tip), pulse.view.is_some());
+        }
+        let tip = self.chain.tip().view;
+        if pulse.tip > tip {
+            self.send(from, &Message::Since(tip));
+        }
+        if let Some(ticket) =
+            self.ticket.clone().filter(|_| pulse.view.is_some_and(|view| view < self.pace.view()))
+        {
+            self.send(from, &Message::Engine(Channel::Certificates, ticket));
+        }
+    }
+
+    fn greet(&mut self, peer: OperatorId) {
+        self.send_pulse(peer);
+        let tip = self.chain.tip().view;
+        self.pool.ours().for_each(|entry| self.send(peer, &Message::Entry { tip, entry: entry.clone() }));
+    }
+
+    /// Compares notes with every peer, and repeats whatever may have been lost.
+    pub(super) fn pulse(&mut self) {
+        self.config.roster.committee().peers(self.config.me).for_each(|peer| self.send_pulse(peer));
+        let tip = self.chain.tip().view;
+        self.pool.overdue().into_iter().for_each(|entry| self.broadcast(&Message::Entry { tip, entry }));
+        self.questions.retain(|_, questions| {
+            questions.retain(|(Question::Verify { answer, .. } | Question::Certify { answer })| {
+                !answer.is_closed()
+            });
+            !questions.is_empty()
+        });
+        self.questions.keys().chain(&self.gap).for_each(|&place| self.broadcast(&Message::Want(place)));
+        if let Some(engine) = self.engine.as_ref().filter(|_| self.pace.tidy()) {
+            engine.tick();
+        }
+    }
+
+    fn send_pulse(&mut self, to: OperatorId) {
+        let (sent, tip) = (self.host.now(), self.chain.tip().view);
+        let view = self.engine.is_some().then_some(self.pace.view());
+        let Some(peer) = self.peers.get(to) else { return };
+        peer.pulsed(sent);
+        let your_vote = peer.last_vote.clone();
+        self.send(to, &Message::Pulse(Pulse { sent, tip, view, your_vote }));
+    }
+}
+
+/// As many as a frame has room for. If that is not even one, its last block, from which the receiver works
+/// its way back.
+fn fit_in_frame(mut finals: Vec<Final>) -> Vec<Final> {
+    const OVERHEAD_BYTES: usize = 1024;
+    let mut room = BLOCK_BYTES_MAX + OVERHEAD_BYTES;
+    let fits = |next: &&Final| {
+        let weight = next.blocks.iter().map(|block| block.weight() + OVERHEAD_BYTES).sum();
+        room.checked_sub(weight).map(|left| room = left).is_some()
+    };
+    let count = finals.iter().take_while(fits).count();
+    finals.truncate(count.max(1));
+    if let Some(first) = finals.first_mut().filter(|_| count == 0) {
+        first.blocks.drain(..first.blocks.len().saturating_sub(1));
+    }
+    finals
+}

@@ -1,0 +1,157 @@
+//! Decides when the engine's clock ticks.
+//!
+//! Simplex never rests: a leader with nothing to say is timed out, so a view must outlast the gap between
+//! heartbeats, and every dead leader costs that long. Its safety does not depend on time, though, so we
+//! give it a clock of our own. On that clock it gives up on a silent leader one tick into a view, gives up
+//! on the view after two, and repeats itself at each tick after that. We tick:
+//!
+//! - while there is work, once for each span of *patience*: two round trips and some slack;
+//! - at once, work or no work, if the leader looks dead or slow, so an idle log waits at a good leader;
+//! - at once if t + 1 others have given up on the view, and at the next pulse if anyone has.
+//!
+//! Up to t views in a row may fail because of their leaders. If more do, the fault is in our guesses: the
+//! patience doubles with each, and after a full turn of leaders none is passed over any more.
+
+use crate::{Timing, View};
+use bulkhead_primitives::{Committee, Time};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+const DOUBLINGS_MAX: usize = 8;
+
+pub(crate) struct Pace {
+    committee: Committee,
+    timing: Timing,
+    view: View,
+    /// Ticks given in this view.
+    ticks: u32,
+    /// When the span that ends with the next tick began; `None` while there is no work.
+    waiting_since: Option<Time>,
+    /// Views left with work undone since a block last became final.
+    misses: usize,
+    /// Who has given up on this view and the next, by the engine's numbering.
+    quitters: BTreeMap<View, BTreeSet<u32>>,
+}
+
+/// What the pace depends on.
+#[derive(Clone, Copy)]
+pub(crate) struct Outlook {
+    pub now: Time,
+    pub has_work: bool,
+    pub leader_is_suspect: bool,
+    pub round_trip: Duration,
+}
+
+impl Pace {
+    pub fn new(committee: Committee, timing: Timing, view: View) -> Self {
+        Self { committee, timing, view, ticks: 0, waiting_since: None, misses: 0, quitters: BTreeMap::new() }
+    }
+
+    pub fn view(&self) -> View {
+        self.view
+    }
+
+    /// Returns whether the view is a new one.
+    pub fn enter(&mut self, view: View) -> bool {
+        if view <= self.view {
+            return false;
+        }
+        self.misses += usize::from(self.waiting_since.is_some());
+        (self.view, self.ticks, self.waiting_since) = (view, 0, None);
+        self.quitters = self.quitters.split_off(&view);
+        true
+    }
+
+    pub fn finalized(&mut self) {
+        self.misses = 0;
+    }
+
+    pub fn quit(&mut self, view: View, voter: u32) {
+        if (self.view..=self.view + 1).contains(&view) {
+            self.quitters.entry(view).or_default().insert(voter);
+        }
+    }
+
+    fn quitters(&self) -> usize {
+        self.quitters.get(&self.view).map_or(0, BTreeSet::len)
+    }
+
+    pub fn patience(&self, round_trip: Duration) -> Duration {
+        let doublings = self.misses.saturating_sub(self.committee.faults()).min(DOUBLINGS_MAX);
+        round_trip.saturating_mul(2).saturating_add(self.timing.slack).saturating_mul(1 << doublings)
+    }
+
+    /// Whether to tick now. If not, when to ask again at the latest.
+    pub fn poll(&mut self, outlook: Outlook) -> Result<(), Time> {
+        let Outlook { now, has_work, leader_is_suspect, round_trip } = outlook;
+        // `min` is for a clock that was set back.
+        self.waiting_since = has_work.then(|| self.waiting_since.map_or(now, |since| since.min(now)));
+        let pass_over = leader_is_suspect && self.misses < self.committee.size();
+        let hopeless = self.ticks == 0 && (pass_over || self.quitters() >= self.committee.witnesses());
+        let patience = self.patience(round_trip);
+        let span = if self.ticks < 2 { patience } else { patience.max(self.timing.pulse) };
+        let due = self.waiting_since.map_or(Time::NEVER, |since| since + span);
+        if !hopeless && now < due {
+            return Err(due);
+        }
+        self.ticks = self.ticks.saturating_add(1);
+        self.waiting_since = has_work.then_some(now);
+        Ok(())
+    }
+
+    /// Whether to tick at a pulse. A view that some have given up on may be short of a quorum when the next
+    /// entry comes, so an idle log moves on from it, slowly enough that a cheater cannot make it spin.
+    pub fn tidy(&mut self) -> bool {
+        let spoiled = self.waiting_since.is_none() && self.quitters() > 0;
+        self.ticks = self.ticks.saturating_add(spoiled.into());
+        spoiled
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const IDLE: Outlook = Outlook {
+        now: Time { unix_micros: 0 },
+        has_work: false,
+        leader_is_suspect: false,
+        round_trip: Duration::ZERO,
+    };
+    const BUSY: Outlook = Outlook { has_work: true, ..IDLE };
+
+    fn pace() -> Pace {
+        Pace::new(Committee::Seven, Timing::default(), 1)
+    }
+
+    #[test]
+    fn an_idle_log_ticks_only_to_get_past_a_suspect() {
+        let mut pace = pace();
+        assert_eq!(pace.poll(IDLE), Err(Time::NEVER));
+        let suspicious = Outlook { leader_is_suspect: true, ..IDLE };
+        assert_eq!(pace.poll(suspicious), Ok(()));
+        assert_eq!(pace.poll(suspicious), Err(Time::NEVER));
+    }
+
+    #[test]
+    fn two_failed_views_cost_no_patience_and_a_third_doubles_it() {
+        let (mut pace, slack) = (pace(), Timing::default().slack);
+        for (view, factor) in [(2, 1), (3, 1), (4, 1), (5, 2), (6, 4)] {
+            assert_eq!(pace.poll(BUSY), Err(BUSY.now + slack * factor));
+            pace.enter(view);
+        }
+        pace.finalized();
+        assert_eq!(pace.poll(BUSY), Err(BUSY.now + slack));
+    }
+
+    #[test]
+    fn two_cheaters_cannot_hurry_a_view() {
+        let mut pace = pace();
+        [0, 1, 1].into_iter().for_each(|voter| pace.quit(1, voter));
+        assert!(pace.poll(BUSY).is_err());
+        pace.quit(1, 2);
+        assert!(pace.poll(BUSY).is_ok());
+    }
+}

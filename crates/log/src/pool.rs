@@ -1,0 +1,179 @@
+//! Entries that wait for a block.
+//!
+//! Each operator has an account of its own, with a limit on what may wait and on how fast it may be
+//! refilled, so a flood crowds out nobody and grows the log only slowly.
+
+use crate::{BLOCK_BYTES_MAX, ENTRY_BYTES_MAX, Final, View, block::weight};
+use bulkhead_primitives::{Committee, Digest, OperatorId, Time};
+use bytes::Bytes;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+const ACCOUNT_BYTES_MAX: usize = 32 << 20;
+const REFILL_BYTES_PER_SECOND: f64 = (256 << 10) as f64;
+const REMEMBERED_MAX: usize = 8192;
+/// An entry is sent again after 2, 4 and 8 pulses, and then after every 8.
+const RESEND_PULSES_MAX: u32 = 8;
+
+pub(crate) struct Pool {
+    me: OperatorId,
+    accounts: Vec<Account>,
+    /// The view in which each recent entry last became final.
+    settled: BTreeMap<Digest, View>,
+    settled_order: VecDeque<(View, Digest)>,
+    /// Entries that became final up to this view may be missing from `settled`.
+    forgotten: View,
+}
+
+#[derive(Default)]
+struct Account {
+    queue: VecDeque<Waiting>,
+    digests: BTreeSet<Digest>,
+    bytes: usize,
+    /// Bytes taken and not yet made good by the passing of time.
+    debt: usize,
+    refilled: Time,
+}
+
+struct Waiting {
+    digest: Digest,
+    entry: Bytes,
+    pulses: u32,
+}
+
+pub(crate) fn entry_digest(entry: &[u8]) -> Digest {
+    Digest::of("log entry", &Bytes::copy_from_slice(entry))
+}
+
+impl Pool {
+    pub fn new(committee: Committee, me: OperatorId) -> Self {
+        let accounts = committee.operators().map(|_| Account::default()).collect();
+        Self { me, accounts, settled: BTreeMap::new(), settled_order: VecDeque::new(), forgotten: 0 }
+    }
+
+    pub fn len(&self) -> usize {
+        self.accounts.iter().map(|account| account.queue.len()).sum()
+    }
+
+    /// Takes an entry that its sender, whose log ends at `tip`, has not seen final. Returns false if the
+    /// entry is over a limit.
+    pub fn add(&mut self, from: OperatorId, tip: View, entry: Bytes, now: Time) -> bool {
+        let (digest, weight) = (entry_digest(&entry), weight(&entry));
+        let account = &mut self.accounts[from.index()];
+        let settled = self.settled.get(&digest).copied().unwrap_or(self.forgotten);
+        if tip < settled || account.digests.contains(&digest) {
+            return true;
+        }
+        let refill = now.since(account.refilled).as_secs_f64() * REFILL_BYTES_PER_SECOND;
+        (account.debt, account.refilled) = (account.debt.saturating_sub(refill as usize), now);
+        let used = if from == self.me { account.bytes } else { account.bytes.max(account.debt) };
+        if entry.len() > ENTRY_BYTES_MAX || used + weight > ACCOUNT_BYTES_MAX {
+            return false;
+        }
+        account.bytes += weight;
+        account.debt += weight;
+        account.digests.insert(digest);
+        account.queue.push_back(Waiting { digest, entry, pulses: 0 });
+        true
+    }
+
+    pub fn settle(&mut self, delivered: &Final) {
+        let view = delivered.view();
+        let digests: BTreeSet<Digest> = delivered.entries().map(|entry| entry_digest(entry)).collect();
+        for Account { queue, digests: held, bytes, .. } in &mut self.accounts {
+            queue.retain(|waiting| {
+                let settled = digests.contains(&waiting.digest);
+                if settled {
+                    held.remove(&waiting.digest);
+                    *bytes -= weight(&waiting.entry);
+                }
+                !settled
+            });
+        }
+        self.settled.extend(digests.iter().map(|&digest| (digest, view)));
+        self.settled_order.extend(digests.iter().map(|&digest| (view, digest)));
+        let excess = self.settled_order.len().saturating_sub(REMEMBERED_MAX);
+        for (view, digest) in self.settled_order.drain(..excess) {
+            if self.settled.get(&digest) == Some(&view) {
+                self.settled.remove(&digest);
+            }
+            self.forgotten = view;
+        }
+    }
+
+    pub fn has_any_but(&self, taken: &BTreeSet<Digest>) -> bool {
+        self.accounts.iter().any(|account| !account.digests.is_subset(taken))
+    }
+
+    /// A block's worth of entries that are not `taken`: one from each account in turn, starting with ours,
+    /// so that the largest entry gets in at the latest when its submitter leads.
+    pub fn fill_block(&self, mut taken: BTreeSet<Digest>) -> Vec<Bytes> {
+        let (mut entries, mut room) = (Vec::new(), BLOCK_BYTES_MAX);
+        let longest = self.accounts.iter().map(|account| account.queue.len()).max().unwrap_or(0);
+        let in_turn = self.accounts.iter().cycle().skip(self.me.index()).take(self.accounts.len());
+        for rank in 0..longest {
+            for Waiting { digest, entry, .. } in in_turn.clone().filter_map(|account| account.queue.get(rank))
+            {
+                if weight(entry) <= room && taken.insert(*digest) {
+                    room -= weight(entry);
+                    entries.push(entry.clone());
+                }
+            }
+        }
+        entries
+    }
+
+    pub fn ours(&self) -> impl Iterator<Item = &Bytes> {
+        self.accounts[self.me.index()].queue.iter().map(|waiting| &waiting.entry)
+    }
+
+    /// Counts a pulse, and gives those of our entries that are due to be sent again.
+    pub fn overdue(&mut self) -> Vec<Bytes> {
+        let due = |waiting: &mut Waiting| {
+            waiting.pulses = waiting.pulses.wrapping_add(1);
+            let due = matches!(waiting.pulses, 2 | 4) || waiting.pulses.is_multiple_of(RESEND_PULSES_MAX);
+            due.then(|| waiting.entry.clone())
+        };
+        self.accounts[self.me.index()].queue.iter_mut().filter_map(due).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Block, Place};
+
+    const ME: OperatorId = OperatorId(0);
+    const PEER: OperatorId = OperatorId(1);
+    const FLOODER: OperatorId = OperatorId(2);
+
+    fn settled_at(view: View, entries: Vec<Bytes>) -> Final {
+        let parent = Place { view: 0, digest: Digest::ZERO };
+        Final { blocks: vec![Block { view, parent, entries }], certificate: Bytes::new() }
+    }
+
+    #[test]
+    fn late_gossip_does_not_bring_an_entry_back_but_a_new_submission_does() {
+        let (mut pool, entry) = (Pool::new(Committee::Seven, ME), Bytes::from_static(b"seal"));
+        pool.settle(&settled_at(5, vec![entry.clone()]));
+        pool.add(PEER, 4, entry.clone(), Time::default());
+        assert_eq!(pool.len(), 0);
+        pool.add(PEER, 5, entry, Time::default());
+        assert_eq!(pool.len(), 1);
+    }
+
+    #[test]
+    fn a_flood_is_cut_off_and_crowds_out_nobody() {
+        let mut pool = Pool::new(Committee::Seven, ME);
+        let junk = |index: u8| Bytes::from(vec![index; ENTRY_BYTES_MAX]);
+        let taken = (0..100).filter(|&index| pool.add(FLOODER, 0, junk(index), Time::default())).count();
+        assert_eq!(taken, ACCOUNT_BYTES_MAX / weight(&junk(0)));
+
+        let seal = Bytes::from_static(b"seal");
+        assert!(pool.add(PEER, 0, seal.clone(), Time::default()));
+        assert!(pool.fill_block(BTreeSet::new()).contains(&seal));
+
+        pool.settle(&settled_at(1, (0..100).map(junk).collect()));
+        assert!(!pool.add(FLOODER, 1, junk(200), Time::default()), "only time refills an account");
+        assert!(pool.add(FLOODER, 1, junk(200), Time { unix_micros: 5_000_000 }));
+    }
+}
