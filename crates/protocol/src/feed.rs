@@ -62,6 +62,8 @@ pub enum Report {
     Cleared(Certificate<Cleared>),
     /// Asks for [`Feed::Published`] from this window on, for a worker that is catching up.
     WantPublished { from: Window, index: u16 },
+    /// The shards that the worker has rejoined and takes bids for. Sent on each change, and once a second.
+    Serving(Vec<(DeploymentId, u16)>),
     /// Once a second.
     Alive(Counters),
 }
@@ -77,6 +79,8 @@ pub struct Counters {
     /// Those whose results it took from a peer.
     pub shards_adopted: u64,
     pub sent_bytes: u64,
+    /// How many ANDs' worth of triples wait in its pools now.
+    pub triples_ready: u64,
     /// How many are connected now.
     pub bidders: u64,
 }

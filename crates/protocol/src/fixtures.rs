@@ -42,7 +42,7 @@ pub fn ledger(shards: u16) -> Ledger {
         source: String::new(),
         options: Bytes::new(),
         hash: Digest::ZERO,
-        form: Form { stages: 1, parameters: 1, inputs: vec![offers, terms] },
+        form: Form { stages: 1, parameters: 1, party_words: vec![0], inputs: vec![offers, terms] },
         shards,
         streams: 1,
         block_words: 8,

@@ -8,7 +8,16 @@ pub struct Form {
     pub stages: u8,
     /// How many words an auction's parameters take.
     pub parameters: usize,
+    /// Which of those words are parties.
+    pub party_words: Vec<usize>,
     pub inputs: Vec<InputForm>,
+}
+
+impl Form {
+    /// The parties among an auction's parameters.
+    pub fn parties<'a>(&'a self, parameters: &'a [u64]) -> impl Iterator<Item = Party> + 'a {
+        self.party_words.iter().filter_map(|&word| parameters.get(word)).map(|&word| Party::from_word(word))
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

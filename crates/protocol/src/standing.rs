@@ -13,16 +13,13 @@ pub struct Line<Content> {
     pub input: u8,
     pub slot: u8,
     pub version: u64,
-    /// `None` for a withdrawal.
-    pub content: Option<Content>,
+    pub withdrawn: bool,
+    pub content: Content,
 }
 
 /// Takes an auction's lines, sorted, and each sheet's only once. Calls `stands` for every standing bid in
 /// that order, and returns the equivocators.
-pub fn resolve<Content>(
-    lines: &[Line<Content>],
-    mut stands: impl FnMut(&Line<Content>, &Content),
-) -> Vec<Party> {
+pub fn resolve<Content>(lines: &[Line<Content>], mut stands: impl FnMut(&Line<Content>)) -> Vec<Party> {
     let same_place = |one: &Line<_>, other: &Line<_>| (one.input, one.slot) == (other.input, other.slot);
     let mut equivocators = Vec::new();
     for own in lines.chunk_by(|one, other| one.party == other.party) {
@@ -30,11 +27,8 @@ pub fn resolve<Content>(
             equivocators.push(own[0].party);
             continue;
         }
-        for latest in own.chunk_by(same_place).filter_map(<[_]>::last) {
-            if let Some(content) = &latest.content {
-                stands(latest, content);
-            }
-        }
+        let latest = own.chunk_by(same_place).filter_map(<[_]>::last);
+        latest.filter(|line| !line.withdrawn).for_each(&mut stands);
     }
     equivocators
 }
@@ -44,15 +38,17 @@ mod tests {
     use super::*;
 
     fn outcome(lines: &[(u32, u8, u64, Option<char>)]) -> (String, Vec<u32>) {
-        let line = |&(number, slot, version, content)| Line {
+        let line = |&(number, slot, version, content): &(_, _, _, Option<char>)| Line {
             party: Party { number, role: 0 },
             input: 0,
             slot,
             version,
+            withdrawn: content.is_none(),
             content,
         };
         let mut standing = String::new();
-        let guilty = resolve(&lines.iter().map(line).collect::<Vec<_>>(), |_, letter| standing.push(*letter));
+        let guilty =
+            resolve(&lines.iter().map(line).collect::<Vec<_>>(), |line| standing.extend(line.content));
         (standing, guilty.iter().map(|party| party.number).collect())
     }
 
