@@ -34,7 +34,9 @@ async fn handshakes(host: &Host, key: &SecretKey, listener: &mut Listener) -> Ou
     let start = Instant::now();
     let attempts: Vec<_> = (0..4_480)
         .map(|_| (host.clone(), key.clone(), listener.address()))
-        .map(|(near, key, address)| host.spawn(async move { near.connect(&address, &key, key.public(), LIMITS).await }))
+        .map(|(near, key, address)| {
+            host.spawn(async move { near.connect(&address, &key, key.public(), LIMITS).await })
+        })
         .collect();
     for _ in &attempts {
         listener.accept().await;
@@ -67,7 +69,10 @@ async fn throughput(host: &Host, (near, mut far): (Link, Link), frame_bytes: usi
         far.receiver.recv().await;
     }
     let rate = frames as f64 / start.elapsed().as_secs_f64();
-    println!("frames of {frame_bytes} bytes: {rate:.0} a second, {:.2} GB/s", rate * frame_bytes as f64 / 1e9);
+    println!(
+        "frames of {frame_bytes} bytes: {rate:.0} a second, {:.2} GB/s",
+        rate * frame_bytes as f64 / 1e9
+    );
 }
 
 async fn commits(host: &Host) -> Outcome {
