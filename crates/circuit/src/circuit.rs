@@ -1,0 +1,174 @@
+//! Building gates.
+
+use crate::{
+    Route, Shape, Wire,
+    gate::{Gate, Key},
+    kernels,
+    wire::{Moment, Node},
+};
+use rustc_hash::FxHashMap;
+use std::sync::{Arc, Mutex, OnceLock, Weak};
+
+/// The gates of one computation that have not run yet.
+pub struct Circuit {
+    pub(crate) shape: Shape,
+    /// Every layer up to this one is done.
+    pub(crate) now: u32,
+    /// In order of creation. Those that nobody holds are dead, and never run.
+    pub(crate) pending: Vec<Weak<Node>>,
+    /// Only ever looked up, so its order cannot matter.
+    pub(crate) known: FxHashMap<Key, Weak<Node>>,
+    /// ANDs built since everything was last evaluated, dead ones too.
+    pub(crate) backlog: u64,
+    pub(crate) tally: Tally,
+    nodes: u64,
+}
+
+/// What a circuit has asked of the other operators so far.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Tally {
+    pub ands: u64,
+    pub exchanges: u64,
+}
+
+impl Circuit {
+    pub fn new(shape: Shape) -> Self {
+        let (pending, known, tally) = Default::default();
+        Self { shape, now: 0, pending, known, backlog: 0, tally, nodes: 0 }
+    }
+
+    pub fn tally(&self) -> Tally {
+        self.tally
+    }
+
+    pub fn xor(&mut self, x: &Wire, y: &Wire) -> Wire {
+        let inverted = x.inverted ^ y.inverted;
+        let (Some(x), Some(y)) = (&x.node, &y.node) else {
+            return Wire { node: x.node.as_ref().or(y.node.as_ref()).cloned(), inverted };
+        };
+        if x.id == y.id {
+            return Wire::constant(inverted);
+        }
+        let (older, newer) = if x.id < y.id { (x, y) } else { (y, x) };
+        // (a ^ b) ^ a is b. Asking what a selection changed comes down to this.
+        let cancelled = match &*newer.gate() {
+            Some(Gate::Xor(a, b)) if a.id == older.id => Some(b.clone()),
+            Some(Gate::Xor(a, b)) if b.id == older.id => Some(a.clone()),
+            _ => None,
+        };
+        cancelled.map_or_else(|| self.gate(Gate::Xor(older.clone(), newer.clone())), Wire::of).flipped(inverted)
+    }
+
+    pub fn and(&mut self, x: &Wire, y: &Wire) -> Wire {
+        let (Some(a), Some(b)) = (&x.node, &y.node) else {
+            let (constant, other) = if x.node.is_none() { (x, y) } else { (y, x) };
+            return if constant.inverted { other.clone() } else { Wire::ZERO };
+        };
+        if a.id == b.id {
+            return if x.inverted == y.inverted { x.clone() } else { Wire::ZERO };
+        }
+        let mut operands = [(a.clone(), x.inverted), (b.clone(), y.inverted)];
+        operands.sort_by_key(|(node, _)| (!node.shared, node.id));
+        let [first, second] = operands;
+        self.gate(if second.0.shared { Gate::And(first, second) } else { Gate::Mask(first, second) })
+    }
+
+    pub fn or(&mut self, x: &Wire, y: &Wire) -> Wire {
+        !self.and(&!x, &!y)
+    }
+
+    /// `yes` where `condition` holds and `no` elsewhere. The opposite choice shares its one AND.
+    pub fn pick(&mut self, condition: &Wire, yes: &Wire, no: &Wire) -> Wire {
+        if condition.inverted {
+            return self.pick(&!condition, no, yes);
+        }
+        if condition.node.is_none() {
+            return no.clone();
+        }
+        let differ = self.xor(yes, no);
+        let change = self.and(condition, &differ);
+        self.xor(no, &change)
+    }
+
+    /// Moves a wire's lanes along a route.
+    pub fn take(&mut self, wire: &Wire, route: &Route) -> Wire {
+        match &wire.node {
+            _ if route.lanes() == 0 => Wire::ZERO,
+            Some(node) if !route.is_identity() => {
+                self.gate(Gate::Take(node.clone(), route.clone())).flipped(wire.inverted)
+            }
+            _ => wire.clone(),
+        }
+    }
+
+    /// Runs a strictly rising route backwards. The lanes that it skips are zero.
+    pub fn place(&mut self, wire: &Wire, route: &Route) -> Wire {
+        if route.lanes() == 0 {
+            return Wire::ZERO;
+        }
+        if route.is_identity() {
+            return wire.clone();
+        }
+        let placed = wire.node.clone().map_or(Wire::ZERO, |node| self.gate(Gate::Place(node, route.clone())));
+        if !wire.inverted {
+            return placed;
+        }
+        let ones = self.public(route.selection().to_vec(), route.sources());
+        self.xor(&placed, &ones)
+    }
+
+    /// A wire of bits that every operator knows. It is a constant if they are all alike.
+    pub(crate) fn public(&mut self, bits: Vec<u64>, lanes: usize) -> Wire {
+        let Some((last, whole)) = bits.split_last() else { return Wire::ZERO };
+        let first = bits[0] & 1 == 1;
+        let mut tail = [kernels::fill(first)];
+        kernels::trim(&mut tail, lanes);
+        if *last == tail[0] && whole.iter().all(|&word| word == kernels::fill(first)) {
+            return Wire::constant(first);
+        }
+        Wire::of(self.node(lanes, false, Moment::default(), OnceLock::from(bits), None))
+    }
+
+    /// A wire of shares that are already at hand: three planes, end to end.
+    pub(crate) fn shared(&mut self, bits: Vec<u64>, lanes: usize) -> Wire {
+        if lanes == 0 {
+            return Wire::ZERO;
+        }
+        Wire::of(self.node(lanes, true, Moment::default(), OnceLock::from(bits), None))
+    }
+
+    /// The layer after which a wire's bits can be known.
+    pub(crate) fn ready(&self, wire: &Wire) -> u32 {
+        wire.node.as_ref().map_or(0, |node| node.moment.layer).max(self.now)
+    }
+
+    fn gate(&mut self, gate: Gate) -> Wire {
+        let lanes = gate.lanes();
+        if !gate.operands().any(|node| node.shared) {
+            return self.public(gate.compute(), lanes);
+        }
+        let key = gate.key();
+        if let Some(node) = self.known.get(&key).and_then(Weak::upgrade) {
+            return Wire::of(node);
+        }
+        if let Gate::And(..) = gate {
+            self.backlog += lanes as u64;
+        }
+        let node = self.node(lanes, true, gate.moment(self.now), OnceLock::new(), Some(gate));
+        self.known.insert(key, Arc::downgrade(&node));
+        self.pending.push(Arc::downgrade(&node));
+        Wire::of(node)
+    }
+
+    fn node(
+        &mut self,
+        lanes: usize,
+        shared: bool,
+        moment: Moment,
+        bits: OnceLock<Vec<u64>>,
+        gate: Option<Gate>,
+    ) -> Arc<Node> {
+        self.nodes += 1;
+        Arc::new(Node { id: self.nodes, lanes, shared, moment, bits, gate: Mutex::new(gate) })
+    }
+}

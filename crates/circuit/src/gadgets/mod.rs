@@ -1,0 +1,81 @@
+//! Arithmetic on numbers made of wires. Operands of one operation have the same width.
+//!
+//! Comparison and addition come in a small form, with the fewest ANDs, and a shallow one, with the fewest
+//! layers. Each use picks its own by the circuit's [`Shape`], its number of lanes, and when its operands'
+//! bits will be ready. Everything else is built from those two.
+
+mod add;
+mod carry;
+mod compare;
+mod multiply;
+mod shift;
+
+use crate::{Circuit, Wire};
+
+/// Two's complement, least significant bit first.
+pub type Number = Vec<Wire>;
+
+/// What a layer is worth in ANDs: how many the operators could do in the time of one more exchange.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Shape {
+    pub ands_per_layer: u64,
+}
+
+impl Shape {
+    /// The fewest ANDs, however many layers that takes.
+    pub const SMALL: Self = Self { ands_per_layer: 0 };
+    /// The fewest layers, however many ANDs that takes.
+    pub const SHALLOW: Self = Self { ands_per_layer: u64::MAX };
+
+    fn pays(self, layers_saved: u32, extra_ands: usize) -> bool {
+        self.ands_per_layer.saturating_mul(layers_saved.into()) > extra_ands as u64
+    }
+}
+
+pub fn constant(value: u64, width: usize) -> Number {
+    (0..width).map(|bit| Wire::constant(bit < 64 && value >> bit & 1 == 1)).collect()
+}
+
+/// Cuts a number down, or extends it with its sign or with zeros.
+pub fn resize(number: &[Wire], width: usize, signed: bool) -> Number {
+    let extension = sign(number, signed);
+    number.iter().chain(std::iter::repeat(&extension)).take(width).cloned().collect()
+}
+
+fn sign(number: &[Wire], signed: bool) -> Wire {
+    number.last().filter(|_| signed).cloned().unwrap_or(Wire::ZERO)
+}
+
+fn complement(number: &[Wire]) -> Number {
+    number.iter().map(|wire| !wire).collect()
+}
+
+impl Circuit {
+    pub fn select(&mut self, condition: &Wire, yes: &[Wire], no: &[Wire]) -> Number {
+        self.bitwise(yes, no, |circuit, yes, no| circuit.pick(condition, yes, no))
+    }
+
+    pub fn bitwise(
+        &mut self,
+        x: &[Wire],
+        y: &[Wire],
+        mut gate: impl FnMut(&mut Self, &Wire, &Wire) -> Wire,
+    ) -> Number {
+        assert_eq!(x.len(), y.len(), "operands have the same width");
+        x.iter().zip(y).map(|(x, y)| gate(self, x, y)).collect()
+    }
+
+    /// The number where `condition` holds, and zero elsewhere.
+    pub fn keep(&mut self, condition: &Wire, number: &[Wire]) -> Number {
+        number.iter().map(|wire| self.and(condition, wire)).collect()
+    }
+
+    /// The nearest value that fits, where `overflow` says that `wrapped` does not.
+    fn saturate(&mut self, wrapped: &[Wire], overflow: &Wire, too_low: &Wire, signed: bool) -> Number {
+        let mut limit = vec![!too_low; wrapped.len()];
+        if let Some(top) = limit.last_mut().filter(|_| signed) {
+            *top = too_low.clone();
+        }
+        self.select(overflow, &limit, wrapped)
+    }
+}

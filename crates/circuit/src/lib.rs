@@ -1,0 +1,29 @@
+//! Boolean circuits whose wires are whole vectors of bits, built lazily and run over [`Joint`].
+//!
+//! A [`Wire`] has one *lane* for each auction, bid or comparison that is in flight, so a circuit's size
+//! follows the program and not the number of bids. Gates act on all lanes at once, and a [`Route`] moves
+//! bits between lanes. Only an AND of two shared wires costs a triple and a message.
+//!
+//! Building a gate computes nothing secret. Constants fold, public wires are computed at once, equal gates
+//! are shared, and a gate that nobody holds any more is gone. When a value is needed, [`Circuit::open`] or
+//! [`Circuit::evaluate`] runs what is still held, one exchange for each layer of ANDs.
+//!
+//! **Invariant.** Which AND lands on which bit of which call to [`Joint`] follows from the calls made here
+//! and from public bits alone: never from a share, the processor, an address or a hash table's order.
+//!
+//! [`Joint`]: bulkhead_sharing::Joint
+
+mod circuit;
+mod gadgets;
+mod gate;
+mod kernels;
+mod route;
+mod rows;
+mod schedule;
+mod wire;
+
+pub use circuit::{Circuit, Tally};
+pub use gadgets::{Number, Shape, constant, resize};
+pub use route::Route;
+pub use rows::{public_values, share_values};
+pub use wire::Wire;
