@@ -3,7 +3,7 @@
 use crate::{
     Route, Shape, Wire,
     gate::{Gate, Key},
-    kernels,
+    kernels::{self, words},
     wire::{Moment, Node},
 };
 use rustc_hash::FxHashMap;
@@ -56,7 +56,9 @@ impl Circuit {
             Some(Gate::Xor(a, b)) if b.id == older.id => Some(a.clone()),
             _ => None,
         };
-        cancelled.map_or_else(|| self.gate(Gate::Xor(older.clone(), newer.clone())), Wire::of).flipped(inverted)
+        cancelled
+            .map_or_else(|| self.gate(Gate::Xor(older.clone(), newer.clone())), Wire::of)
+            .flipped(inverted)
     }
 
     pub fn and(&mut self, x: &Wire, y: &Wire) -> Wire {
@@ -115,6 +117,36 @@ impl Circuit {
         }
         let ones = self.public(route.selection().to_vec(), route.sources());
         self.xor(&placed, &ones)
+    }
+
+    /// Wires end to end. Each comes with its number of lanes, which a constant does not know.
+    pub fn concatenate(&mut self, parts: &[(Wire, usize)]) -> Wire {
+        let (front, back) = match parts {
+            [] => return Wire::ZERO,
+            [(only, _)] => return only.clone(),
+            _ => parts.split_at(parts.len() / 2),
+        };
+        let [(front, front_lanes), (back, back_lanes)] = [front, back]
+            .map(|half| (self.concatenate(half), half.iter().map(|(_, lanes)| lanes).sum::<usize>()));
+        let alike = front.as_constant().is_some() && front.as_constant() == back.as_constant();
+        if front_lanes == 0 || back_lanes == 0 || alike {
+            return if front_lanes == 0 { back } else { front };
+        }
+        let [front, back] = [(front, front_lanes), (back, back_lanes)].map(|(wire, lanes)| {
+            let zeros = || self.node(lanes, false, Moment::default(), vec![0; words(lanes)].into(), None);
+            (wire.node.unwrap_or_else(zeros), wire.inverted)
+        });
+        self.gate(Gate::Join(front, back))
+    }
+
+    /// The same bits, held in shares even if they are known, so that nothing folds them any more.
+    pub fn conceal(&mut self, wire: &Wire, lanes: usize) -> Wire {
+        if wire.is_shared() {
+            return wire.clone();
+        }
+        let mut bits = wire.node.as_ref().map_or(Vec::new(), |node| node.bits().to_vec());
+        bits.resize(3 * words(lanes), 0);
+        self.shared(bits, lanes).flipped(wire.inverted)
     }
 
     /// A wire of bits that every operator knows. It is a constant if they are all alike.

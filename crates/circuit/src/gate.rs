@@ -1,4 +1,4 @@
-//! The five kinds of gate, and how those that need no message are computed.
+//! The kinds of gate, and how those that need no message are computed.
 
 use crate::{
     Route,
@@ -20,6 +20,8 @@ pub(crate) enum Gate {
     Take(Arc<Node>, Route),
     /// A rising route run backwards, with zeros in the lanes that it skips.
     Place(Arc<Node>, Route),
+    /// The lanes of one wire, and then those of another.
+    Join(Signed, Signed),
 }
 
 /// Equal for gates that compute the same thing.
@@ -33,13 +35,17 @@ impl Gate {
             Self::And(x, y) | Self::Mask(x, y) => (1, signed(x), signed(y)),
             Self::Take(x, route) => (2, x.id, route.id()),
             Self::Place(x, route) => (3, x.id, route.id()),
+            Self::Join(x, y) => (4, signed(x), signed(y)),
         };
-        [first << 2 | kind, second]
+        [first << 3 | kind, second]
     }
 
     pub fn operands(&self) -> impl Iterator<Item = &Arc<Node>> {
         let (first, second) = match self {
-            Self::Xor(x, y) | Self::And((x, _), (y, _)) | Self::Mask((x, _), (y, _)) => (x, Some(y)),
+            Self::Xor(x, y) => (x, Some(y)),
+            Self::And((x, _), (y, _)) | Self::Mask((x, _), (y, _)) | Self::Join((x, _), (y, _)) => {
+                (x, Some(y))
+            }
             Self::Take(x, _) | Self::Place(x, _) => (x, None),
         };
         std::iter::once(first).chain(second)
@@ -47,7 +53,10 @@ impl Gate {
 
     pub fn into_operands(self) -> impl Iterator<Item = Arc<Node>> {
         let (first, second) = match self {
-            Self::Xor(x, y) | Self::And((x, _), (y, _)) | Self::Mask((x, _), (y, _)) => (x, Some(y)),
+            Self::Xor(x, y) => (x, Some(y)),
+            Self::And((x, _), (y, _)) | Self::Mask((x, _), (y, _)) | Self::Join((x, _), (y, _)) => {
+                (x, Some(y))
+            }
             Self::Take(x, _) | Self::Place(x, _) => (x, None),
         };
         std::iter::once(first).chain(second)
@@ -58,6 +67,7 @@ impl Gate {
             Self::Xor(x, y) | Self::And((x, _), (y, _)) | Self::Mask((x, _), (y, _)) => {
                 (x.lanes, x.lanes, y.lanes)
             }
+            Self::Join((x, _), (y, _)) => return x.lanes + y.lanes,
             Self::Take(x, route) => (route.lanes(), x.lanes, route.sources()),
             Self::Place(x, route) => (route.sources(), x.lanes, route.lanes()),
         };
@@ -110,6 +120,7 @@ impl Gate {
                 x.planes().for_each(|plane| kernels::expand(&mut bits, plane, route.selection()));
                 bits
             }
+            Self::Join(x, y) => (0..planes).flat_map(|plane| join(&x, &y, plane)).collect(),
         }
     }
 }
@@ -124,5 +135,17 @@ fn xor(x: Arc<Node>, y: Arc<Node>) -> Vec<u64> {
         Err(base) => base.bits().to_vec(),
     };
     kernels::xor_into(&mut bits, other.bits());
+    bits
+}
+
+fn join(x: &Signed, y: &Signed, plane: usize) -> Vec<u64> {
+    let (mut bits, mut length) = (Vec::new(), 0);
+    for (node, inverted) in [x, y] {
+        match node.planes().nth(plane) {
+            Some(from) => kernels::append(&mut bits, length, from, node.lanes, fill(*inverted && plane == 0)),
+            None => bits.resize(words(length + node.lanes), 0),
+        }
+        length += node.lanes;
+    }
     bits
 }

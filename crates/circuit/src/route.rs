@@ -19,14 +19,18 @@ struct Inner {
     sources: usize,
     indices: Vec<u32>,
     method: OnceLock<Method>,
+    /// The old lanes that are copied. Only a route that never falls has this.
+    selection: OnceLock<Vec<u64>>,
 }
 
 pub(crate) enum Method {
     Identity,
-    /// Keeps the lanes under a mask.
-    Select(Vec<u64>),
-    /// Keeps the lanes under `used`, and repeats each from one of `starts` to the next.
-    Repeat { used: Vec<u64>, starts: Vec<u64> },
+    /// Keeps the selection.
+    Select,
+    /// Keeps the selection, and repeats each lane of it from one of these starts to the next.
+    Repeat(Vec<u64>),
+    /// Fetches bit by bit, because most words have nothing to give.
+    Sparse,
     Shuffle,
 }
 
@@ -35,7 +39,7 @@ impl Route {
     pub fn new(sources: usize, indices: Vec<u32>) -> Self {
         static ROUTES: AtomicU64 = AtomicU64::new(0);
         let id = ROUTES.fetch_add(1, Ordering::Relaxed);
-        Self(Arc::new(Inner { id, sources, indices, method: OnceLock::new() }))
+        Self(Arc::new(Inner { id, sources, indices, method: OnceLock::new(), selection: OnceLock::new() }))
     }
 
     /// Keeps the lanes for which `keep` says so.
@@ -83,28 +87,33 @@ impl Route {
         self.0.method.get_or_init(|| Method::choose(self.sources(), self.indices()))
     }
 
-    /// The lanes that a rising route keeps.
     pub(crate) fn selection(&self) -> &[u64] {
-        match self.method() {
-            Method::Select(mask) => mask,
-            _ => unreachable!("only a rising route can be run backwards"),
-        }
+        self.0.selection.get_or_init(|| {
+            let (mut mask, mut word, mut place) = (vec![0; words(self.sources())], 0, 0);
+            for &index in self.indices() {
+                debug_assert!(index / 64 >= place, "the route never falls");
+                word = word & kernels::fill(index / 64 == place) | 1 << (index % 64);
+                place = index / 64;
+                mask[place as usize] = word;
+            }
+            mask
+        })
     }
 
     /// Appends one plane, rearranged.
     pub(crate) fn carry(&self, to: &mut Vec<u64>, from: &[u64]) {
         match self.method() {
             Method::Identity => to.extend_from_slice(from),
-            Method::Select(mask) => select(to, from, mask, self.lanes()),
-            Method::Repeat { used, starts } => {
+            Method::Select => select(to, from, self.selection(), self.lanes()),
+            Method::Repeat(starts) => {
                 // A run of equal bits is one change followed by none, so only the changes have to move.
                 let (mut kept, start) = (Vec::new(), to.len());
-                select(&mut kept, from, used, self.sources());
+                select(&mut kept, from, self.selection(), self.sources());
                 kernels::expand(to, &kernels::differences(&kept), starts);
                 kernels::accumulate(&mut to[start..]);
                 kernels::trim(&mut to[start..], self.lanes());
             }
-            Method::Shuffle => to.extend(self.indices().chunks(64).map(|indices| {
+            Method::Sparse | Method::Shuffle => to.extend(self.indices().chunks(64).map(|indices| {
                 let bit = |index: u32| from[index as usize / 64] >> (index % 64) & 1;
                 indices.iter().rev().fold(0, |word, &index| word << 1 | bit(index))
             })),
@@ -122,6 +131,9 @@ fn select(to: &mut Vec<u64>, from: &[u64], mask: &[u64], lanes: usize) {
 
 impl Method {
     fn choose(sources: usize, indices: &[u32]) -> Self {
+        if indices.len() < sources / 64 {
+            return Self::Sparse;
+        }
         let steps = || indices.iter().zip(indices.get(1..).unwrap_or_default());
         let (falls, repeats) =
             steps().fold((false, false), |(falls, repeats), (a, b)| (falls | (b < a), repeats | (b == a)));
@@ -131,20 +143,14 @@ impl Method {
         if !repeats && indices.len() == sources {
             return Self::Identity;
         }
-        let (mut used, mut word, mut place) = (vec![0; words(sources)], 0, 0);
-        for &index in indices {
-            word = if index / 64 == place { word } else { 0 } | 1 << (index % 64);
-            place = index / 64;
-            used[place as usize] = word;
-        }
         if !repeats {
-            return Self::Select(used);
+            return Self::Select;
         }
         let mut before = u32::MAX;
         let starts = indices.chunks(64).map(|indices| {
             let changes = indices.iter().map(|&index| std::mem::replace(&mut before, index) != index);
             changes.enumerate().fold(0, |word, (place, changes)| word | u64::from(changes) << place)
         });
-        Self::Repeat { used, starts: starts.collect() }
+        Self::Repeat(starts.collect())
     }
 }

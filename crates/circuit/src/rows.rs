@@ -20,11 +20,12 @@ impl Circuit {
         number
     }
 
-    /// Every bit of `lanes` equal rows, from the three planes of their shares.
-    pub fn shared_rows(&mut self, planes: [&[u8]; 3], lanes: usize, row_bytes: usize) -> Vec<Wire> {
-        let mut wires = Vec::with_capacity(8 * row_bytes);
-        for offset in (0..row_bytes).step_by(8) {
-            let width = 8 * (row_bytes - offset).min(8);
+    /// Every bit of the first `bytes` of each of `lanes` equal rows, from the three planes of their shares.
+    pub fn shared_rows(&mut self, planes: [&[u8]; 3], lanes: usize, bytes: usize) -> Vec<Wire> {
+        let row_bytes = planes[0].len() / lanes.max(1);
+        let mut wires = Vec::with_capacity(8 * bytes);
+        for offset in (0..bytes).step_by(8) {
+            let width = 8 * (bytes - offset).min(8);
             let mut bits: Vec<_> = (0..width).map(|_| Vec::with_capacity(3 * words(lanes))).collect();
             for plane in planes {
                 split_onto(&mut bits, lanes, |lane| word_at(plane, lane * row_bytes + offset));

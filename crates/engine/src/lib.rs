@@ -1,5 +1,86 @@
 //! Runs projected programs: a bidder's on one bid, the committee's on a whole batch of auctions.
+//!
+//! ```text
+//! giver       JSON --prepare--> clear bytes, sealed bytes
+//! committee   tables of those, the sealed part in shares --clear--> an Outcome and a carry for each auction
+//! recipient   the Outcome's bytes --public, finish--> JSON
+//! ```
+//!
+//! There is no I/O here. All that the committee's side knows of the other operators is a
+//! [`Joint`](bulkhead_sharing::Joint), and the calls that it makes there follow from the program, the public
+//! part of the batch and what the program has released: so all operators make the same ones, and they say
+//! nothing about any secret.
 
 mod batch;
+mod bidder;
+mod bytes;
+mod column;
+mod commitment;
+mod committee;
+mod data;
+mod estimate;
+mod layout;
+mod machine;
+mod rehearsal;
+mod segments;
 
 pub use batch::{Auction, Batch, Bids, Cleared, Prepared, Seat};
+pub use bulkhead_circuit::Shape;
+pub use commitment::Opening;
+pub use estimate::Estimate;
+pub use layout::Sizes;
+pub use rehearsal::{Rehearsal, rehearse, rehearse_with};
+
+use bulkhead_compiler::Compiled;
+use bulkhead_language::Mismatch;
+use layout::Layout;
+use std::sync::Arc;
+
+/// One compiled program, ready to be run in any role. Cheap to clone.
+#[derive(Clone)]
+pub struct Engine {
+    compiled: Arc<Compiled>,
+    /// For each input.
+    layouts: Arc<[Layout]>,
+    shape: Shape,
+}
+
+/// No error depends on a secret, so where one operator meets one, all do.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Bid(#[from] Mismatch),
+    #[error("this party may not give that input in this stage and slot")]
+    NotAGiver,
+    #[error("the {0} does not fit this program")]
+    Malformed(&'static str),
+    #[error("the program builds a list that is too long to run")]
+    TooLarge,
+    /// A fault in the compiler.
+    #[error("the compiled program is not valid: {0}")]
+    Invalid(&'static str),
+}
+
+impl Engine {
+    /// The program must come from this process's own compiler. It is not checked again.
+    pub fn new(compiled: Arc<Compiled>) -> Self {
+        let layouts =
+            (0..compiled.interface().inputs.len()).map(|input| Layout::of(&compiled, input)).collect();
+        Self { shape: estimate::shape(&compiled), compiled, layouts }
+    }
+
+    /// With circuits of another shape than the program's network calls for, to compare them. Operators that
+    /// clear a batch together must use the same.
+    pub fn with_shape(self, shape: Shape) -> Self {
+        Self { shape, ..self }
+    }
+
+    pub fn program(&self) -> &Arc<Compiled> {
+        &self.compiled
+    }
+
+    /// Zero for an input that the program does not have.
+    pub fn sizes(&self, input: usize) -> Sizes {
+        self.layouts.get(input).map(Layout::sizes).unwrap_or_default()
+    }
+}

@@ -80,6 +80,14 @@ impl<'a> Auction<'a> {
         self.guilty.map_or(Verdict::Result { public, private }, |guilty| Verdict::Abort { guilty })
     }
 
+    /// The yields of a block that has no effect and uses no variable from around it, such as a bidder's own part.
+    pub fn call(&mut self, block: &Block, arguments: impl IntoIterator<Item = Value>) -> Vec<Value> {
+        let (bids, public, private) = Default::default();
+        let mut run = Run { auction: self, bids, random: &mut || 0, public, private };
+        run.run(block, arguments);
+        run.values(&block.yields)
+    }
+
     /// What a variable at the top of a stage that has run holds.
     pub fn value(&self, var: Var) -> &Value {
         &self.values[var.index()]

@@ -18,10 +18,8 @@ impl Circuit {
     pub(super) fn columns(&mut self, x: &[Wire], y: &[Wire]) -> Vec<Stretch> {
         assert_eq!(x.len(), y.len(), "operands have the same width");
         let secrecy = |wire: &&Wire| (wire.is_shared(), wire.as_constant().is_none());
-        let column = |(x, y)| Stretch {
-            decides: !self.xor(x, y),
-            carry: std::cmp::min_by_key(x, y, secrecy).clone(),
-        };
+        let column =
+            |(x, y)| Stretch { decides: !self.xor(x, y), carry: std::cmp::min_by_key(x, y, secrecy).clone() };
         x.iter().zip(y).map(column).collect()
     }
 

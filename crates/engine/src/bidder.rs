@@ -1,0 +1,134 @@
+//! A bidder's side: its own program before the committee's, and after it.
+//!
+//! The public and the private bytes of a result are both a run of entries. Each starts with a [`TAG`]: an
+//! output's place in the interface, followed by the columns that are sent for it; or, counting on from the last
+//! output, an input's place, followed by a list of the [`Opening`]s of its commitments.
+
+use crate::{
+    Engine, Error, Opening, Prepared, Seat,
+    bytes::{self, BAD_RESULT, Reader, TAG},
+    layout::{NONCE_BYTES, Part},
+};
+use bulkhead_language::{Value, interpreter, ir::Type, scalar::Scalar};
+use serde_json::{Map, Value as Json};
+
+impl Engine {
+    pub fn may_give(&self, seat: &Seat, input: usize, slot: u8) -> bool {
+        let interface = self.compiled.interface();
+        interface.inputs.get(input).is_some_and(|input| {
+            input.stage == seat.window.stage && interface.may_give(input, seat.party, slot, seat.parameters)
+        })
+    }
+
+    /// Runs the giver's program on one bid. `nonce` is random, secret, and never used for another bid.
+    pub fn prepare(
+        &self,
+        seat: &Seat,
+        input: usize,
+        slot: u8,
+        bid: &Json,
+        nonce: &[u8; NONCE_BYTES],
+    ) -> Result<Prepared, Error> {
+        let interface = self.compiled.interface();
+        let shape = &interface.inputs.get(input).ok_or(Error::NotAGiver)?.shape;
+        self.prepare_words(seat, input, slot, &interface.from_json(shape, bid)?, nonce)
+    }
+
+    /// As [`Self::prepare`], for a bid that is already the columns of its input's shape.
+    pub fn prepare_words(
+        &self,
+        seat: &Seat,
+        input: usize,
+        slot: u8,
+        bid: &[u64],
+        nonce: &[u8; NONCE_BYTES],
+    ) -> Result<Prepared, Error> {
+        if !self.may_give(seat, input, slot) {
+            return Err(Error::NotAGiver);
+        }
+        let (interface, layout) = (self.compiled.interface(), &self.layouts[input]);
+        let second = if interface.is_single(&interface.inputs[input]) { 1 } else { slot.into() };
+        let arguments =
+            [seat.party.to_word(), second].into_iter().chain(bid.iter().copied()).map(Value::Word);
+        let sent = self.alone(seat).call(&self.compiled.givers[input], arguments);
+
+        let [mut clear, mut sealed, mut opening] = [Part::Clear, Part::Shared, Part::Committed].map(|part| {
+            let (mut bytes, columns) = (Vec::new(), layout.fields.iter().zip(&sent));
+            for (field, value) in columns.filter(|(field, _)| field.part == part) {
+                bytes::put(&mut bytes, field.scalar, value.word());
+            }
+            bytes
+        });
+        if !opening.is_empty() {
+            opening.extend(nonce);
+            let committed = Opening { input, sender: seat.party, slot, honest: true, bytes: &opening };
+            clear.extend(committed.hash(seat.window, seat.auction));
+            sealed.append(&mut opening);
+        }
+        Ok(Prepared { clear, sealed })
+    }
+
+    /// The outputs to everyone, by name, from the public bytes of a result.
+    pub fn public(&self, public: &[u8]) -> Result<Map<String, Json>, Error> {
+        let mut outputs = Map::new();
+        self.read_entries(public, |output, columns| outputs.extend([self.named(output, &columns)]), |_| ())?;
+        Ok(outputs)
+    }
+
+    /// Every commitment that was opened for an auction, from the public bytes of its result.
+    pub fn openings<'a>(&self, public: &'a [u8]) -> Result<Vec<Opening<'a>>, Error> {
+        let mut openings = Vec::new();
+        self.read_entries(public, |_, _| (), |opening| openings.push(opening))?;
+        Ok(openings)
+    }
+
+    /// Runs the recipient's program on its private bytes, from which it has taken its pad. Gives outputs by name.
+    pub fn finish(&self, seat: &Seat, private: &[u8]) -> Result<Map<String, Json>, Error> {
+        let (mut outputs, mut alone) = (Map::new(), self.alone(seat));
+        let deliver = |output: usize, sent| {
+            outputs.extend([self.named(output, &alone.call(&self.compiled.recipients[output], sent))]);
+        };
+        self.read_entries(private, deliver, |_| ())?;
+        Ok(outputs)
+    }
+
+    fn alone<'a>(&'a self, seat: &Seat<'a>) -> interpreter::Auction<'a> {
+        interpreter::Auction::new(&self.compiled.program, seat.auction, seat.parameters, Some(Vec::new()))
+    }
+
+    fn named(&self, output: usize, columns: &[Value]) -> (String, Json) {
+        let interface = self.compiled.interface();
+        let output = &interface.outputs[output];
+        (output.name.clone(), interface.to_json(&output.shape, columns))
+    }
+
+    fn sent_types(&self, output: usize) -> Vec<Type> {
+        let declared = &self.compiled.interface().outputs[output];
+        if declared.public {
+            return declared.shape.columns();
+        }
+        self.compiled.recipients[output].parameters.iter().map(|&var| self.compiled.program[var].ty).collect()
+    }
+
+    fn read_entries<'a>(
+        &self,
+        bytes: &'a [u8],
+        mut on_output: impl FnMut(usize, Vec<Value>),
+        mut on_opening: impl FnMut(Opening<'a>),
+    ) -> Result<(), Error> {
+        let mut reader = Reader(bytes);
+        while !reader.0.is_empty() {
+            let tag = reader.word(TAG)? as usize;
+            let Some(input) = tag.checked_sub(self.compiled.interface().outputs.len()) else {
+                let columns = self.sent_types(tag).into_iter().map(|ty| reader.value(ty));
+                on_output(tag, columns.collect::<Result<_, _>>()?);
+                continue;
+            };
+            let length = self.layouts.get(input).ok_or(BAD_RESULT)?.opening_bytes();
+            for _ in 0..reader.word(Scalar::COUNT)? {
+                on_opening(Opening::read(&mut reader, input, length)?);
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,128 @@
+//! Values as bytes: a scalar is whole bytes, least significant first, and a list is its length and then its
+//! rows. The format is linear, so shares of a value are written just as the value is, plane by plane.
+
+use crate::{Error, data::Data, segments::Segments};
+use bulkhead_language::{Value, ir::Type, scalar::Scalar};
+use bulkhead_sharing::{Joint, Rows};
+use std::sync::Arc;
+
+/// Says which output, or which input's openings, the next bytes of a result are.
+pub const TAG: Scalar = Scalar::Unsigned(16);
+
+pub fn width(scalar: Scalar) -> usize {
+    scalar.bits().div_ceil(8) as usize
+}
+
+pub fn put(to: &mut Vec<u8>, scalar: Scalar, word: u64) {
+    let end = to.len() + width(scalar);
+    to.extend(word.to_le_bytes());
+    to.truncate(end);
+}
+
+/// The scalar at the start of these bytes.
+pub fn get(bytes: &[u8], scalar: Scalar) -> u64 {
+    let short = || bytes.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte));
+    bytes.first_chunk().map_or_else(short, |word| u64::from_le_bytes(*word)) & scalar.mask()
+}
+
+pub fn put_public(to: &mut Rows, scalar: Scalar, word: u64) {
+    to.planes.iter_mut().zip([word, 0, 0]).for_each(|(plane, word)| put(plane, scalar, word));
+}
+
+/// Reveals these bytes to every operator.
+pub async fn open(rows: &Rows, joint: &mut impl Joint) -> Vec<u8> {
+    if rows.bytes() == 0 {
+        return Vec::new();
+    }
+    let words = |plane: &Vec<u8>| plane.chunks(8).map(|bytes| get(bytes, Scalar::Unsigned(64))).collect();
+    let opened = joint.open(&bulkhead_sharing::Shares { planes: rows.planes.each_ref().map(words) }).await;
+    let mut bytes: Vec<u8> = opened.iter().flat_map(|word| word.to_le_bytes()).collect();
+    bytes.truncate(rows.bytes());
+    bytes
+}
+
+/// XORs shares of a pad onto the last bytes of some rows.
+pub fn mask_tail(rows: &mut Rows, pad: &Rows) {
+    for (plane, pad) in rows.planes.iter_mut().zip(&pad.planes) {
+        let start = plane.len() - pad.len();
+        plane[start..].iter_mut().zip(pad).for_each(|(byte, pad)| *byte ^= pad);
+    }
+}
+
+/// A variable whose gates have run, ready to be written lane by lane.
+pub struct Finished {
+    pub scalar: Scalar,
+    pub nesting: Vec<Arc<Segments>>,
+    /// One if it is clear, and three if it is shared.
+    pub planes: Vec<Vec<u64>>,
+}
+
+/// What [`Finished::visit`] meets.
+pub enum Piece {
+    Length(u64),
+    /// A place in the planes.
+    Scalar(usize),
+}
+
+impl Finished {
+    pub fn clear(data: &Data) -> Result<Self, Error> {
+        let planes = vec![data.column.words()?.into_owned()];
+        Ok(Self { scalar: data.column.scalar, nesting: data.nesting.clone(), planes })
+    }
+
+    pub fn shared(data: &Data) -> Self {
+        Self {
+            scalar: data.column.scalar,
+            nesting: data.nesting.clone(),
+            planes: data.column.shares().into(),
+        }
+    }
+
+    /// Goes through the value at a level of nesting, where 0 means a whole lane, in the order of its bytes.
+    pub fn visit(&self, level: usize, place: usize, meet: &mut impl FnMut(Piece)) {
+        let Some(segments) = self.nesting.get(level) else { return meet(Piece::Scalar(place)) };
+        meet(Piece::Length(segments.run(place).len() as u64));
+        segments.run(place).for_each(|row| self.visit(level + 1, row as usize, meet));
+    }
+
+    pub fn put_share(&self, place: usize, to: &mut Rows) {
+        for (index, plane) in to.planes.iter_mut().enumerate() {
+            put(plane, self.scalar, self.planes.get(index).map_or(0, |words| words[place]));
+        }
+    }
+
+    pub fn write_clear(&self, lane: usize, to: &mut Vec<u8>) {
+        self.visit(0, lane, &mut |piece| match piece {
+            Piece::Length(length) => put(to, Scalar::COUNT, length),
+            Piece::Scalar(place) => put(to, self.scalar, self.planes[0][place]),
+        });
+    }
+
+    pub fn write_shares(&self, level: usize, place: usize, to: &mut Rows) {
+        self.visit(level, place, &mut |piece| match piece {
+            Piece::Length(length) => put_public(to, Scalar::COUNT, length),
+            Piece::Scalar(place) => self.put_share(place, to),
+        });
+    }
+}
+
+/// The bytes of a result that have not been read yet. They may be anything.
+pub struct Reader<'a>(pub &'a [u8]);
+
+pub const BAD_RESULT: Error = Error::Malformed("result");
+
+impl<'a> Reader<'a> {
+    pub fn bytes(&mut self, count: usize) -> Result<&'a [u8], Error> {
+        self.0.split_off(..count).ok_or(BAD_RESULT)
+    }
+
+    pub fn word(&mut self, scalar: Scalar) -> Result<u64, Error> {
+        Ok(get(self.bytes(width(scalar))?, scalar))
+    }
+
+    /// Every row takes a byte at least, so a false length runs out of bytes before it runs out of memory.
+    pub fn value(&mut self, ty: Type) -> Result<Value, Error> {
+        let Some(depth) = ty.depth.checked_sub(1) else { return self.word(ty.scalar).map(Value::Word) };
+        (0..self.word(Scalar::COUNT)?).map(|_| self.value(Type { depth, ..ty })).collect()
+    }
+}

@@ -1,0 +1,177 @@
+//! One scalar in each of many lanes.
+
+use crate::Error;
+use bulkhead_circuit::{Circuit, Number, Route, Wire};
+use bulkhead_language::scalar::Scalar;
+use std::{
+    borrow::Cow,
+    sync::{Arc, OnceLock},
+};
+
+/// Cheap to clone. It takes the cheapest form that its contents allow, whatever mechanism it was given.
+#[derive(Clone)]
+pub struct Column {
+    pub scalar: Scalar,
+    pub lanes: usize,
+    cells: Cells,
+}
+
+#[derive(Clone)]
+enum Cells {
+    Uniform(u64),
+    Clear(Arc<Clear>),
+    /// Some may be shared.
+    Wires(Arc<[Wire]>),
+}
+
+struct Clear {
+    words: Vec<u64>,
+    /// Made when the column first meets a shared one.
+    wires: OnceLock<Number>,
+}
+
+impl Column {
+    pub fn uniform(scalar: Scalar, lanes: usize, word: u64) -> Self {
+        Self { scalar, lanes, cells: Cells::Uniform(word) }
+    }
+
+    pub fn clear(scalar: Scalar, words: Vec<u64>) -> Self {
+        let (lanes, first) = (words.len(), words.first().copied().unwrap_or(0));
+        if words.iter().all(|&word| word == first) {
+            return Self::uniform(scalar, lanes, first);
+        }
+        Self { scalar, lanes, cells: Cells::Clear(Arc::new(Clear { words, wires: OnceLock::new() })) }
+    }
+
+    pub fn from_wires(scalar: Scalar, lanes: usize, wires: Number) -> Self {
+        debug_assert_eq!(wires.len(), scalar.bits() as usize);
+        let word =
+            wires.iter().rev().try_fold(0, |word, wire| Some(word << 1 | u64::from(wire.as_constant()?)));
+        Self { scalar, lanes, cells: word.map_or_else(|| Cells::Wires(wires.into()), Cells::Uniform) }
+    }
+
+    pub fn as_uniform(&self) -> Option<u64> {
+        if let Cells::Uniform(word) = self.cells { Some(word) } else { None }
+    }
+
+    pub fn is_shared(&self) -> bool {
+        matches!(&self.cells, Cells::Wires(wires) if wires.iter().any(Wire::is_shared))
+    }
+
+    /// The word in each lane. It is an error to ask this of a secret.
+    pub fn words(&self) -> Result<Cow<'_, [u64]>, Error> {
+        match &self.cells {
+            Cells::Uniform(word) => Ok(vec![*word; self.lanes].into()),
+            Cells::Clear(clear) => Ok((&clear.words).into()),
+            Cells::Wires(_) if self.is_shared() => Err(Error::Invalid("a secret is used in the clear")),
+            Cells::Wires(wires) => Ok(bulkhead_circuit::public_values(wires, self.lanes).into()),
+        }
+    }
+
+    /// The three planes of the share in each lane, once the column's gates have run.
+    pub fn shares(&self) -> [Vec<u64>; 3] {
+        let public = |words: Vec<u64>| [words, vec![0; self.lanes], vec![0; self.lanes]];
+        match &self.cells {
+            Cells::Uniform(word) => public(vec![*word; self.lanes]),
+            Cells::Clear(clear) => public(clear.words.clone()),
+            Cells::Wires(wires) => bulkhead_circuit::share_values(wires, self.lanes),
+        }
+    }
+
+    pub fn wires(&self, circuit: &mut Circuit) -> Number {
+        let width = self.scalar.bits() as usize;
+        match &self.cells {
+            Cells::Uniform(word) => bulkhead_circuit::constant(*word, width),
+            Cells::Clear(clear) => {
+                clear.wires.get_or_init(|| circuit.public_number(&clear.words, width)).clone()
+            }
+            Cells::Wires(wires) => wires.to_vec(),
+        }
+    }
+
+    /// Wires whose unsigned order is this type's order.
+    pub fn ranks(&self, circuit: &mut Circuit) -> Number {
+        let mut wires = self.wires(circuit);
+        if let Some(sign) = wires.last_mut().filter(|_| self.scalar.is_signed()) {
+            *sign = !&*sign;
+        }
+        wires
+    }
+
+    /// In shares, even if everyone knows it. A constant stays as it is.
+    pub fn concealed(&self, circuit: &mut Circuit) -> Self {
+        match self.cells {
+            Cells::Clear(_) => {
+                self.rewire(circuit, self.lanes, |circuit, wire| circuit.conceal(wire, self.lanes))
+            }
+            _ => self.clone(),
+        }
+    }
+
+    pub fn take(&self, circuit: &mut Circuit, route: &Route) -> Self {
+        match &self.cells {
+            Cells::Uniform(word) => Self::uniform(self.scalar, route.lanes(), *word),
+            _ if route.is_identity() => self.clone(),
+            Cells::Clear(clear) => Self::clear(self.scalar, route.apply(&clear.words)),
+            Cells::Wires(_) => self.rewire(circuit, route.lanes(), |circuit, wire| circuit.take(wire, route)),
+        }
+    }
+
+    /// Runs a strictly rising route backwards. The lanes that it skips are zero.
+    pub fn place(&self, circuit: &mut Circuit, route: &Route) -> Self {
+        let zeros = |lanes| Self::uniform(self.scalar, lanes, 0);
+        zeros(route.sources()).replace(circuit, route, &zeros(self.lanes), self)
+    }
+
+    /// Puts `new` in the lanes of a strictly rising route, from which `old` was taken.
+    pub fn replace(&self, circuit: &mut Circuit, route: &Route, old: &Self, new: &Self) -> Self {
+        if route.lanes() == self.lanes {
+            return new.clone();
+        }
+        if self.as_uniform().is_some() && self.as_uniform() == new.as_uniform() {
+            return self.clone();
+        }
+        if let [Some(mut words), Some(new)] = Self::all_words([self, new]) {
+            let cells = words.to_mut();
+            route.indices().iter().zip(&*new).for_each(|(&lane, &word)| cells[lane as usize] = word);
+            return Self::clear(self.scalar, words.into_owned());
+        }
+        let [whole, old, new] = [self, old, new].map(|column| column.wires(circuit));
+        let changes = circuit.bitwise(&old, &new, Circuit::xor);
+        let wires = circuit.bitwise(&whole, &changes, |circuit, wire, change| {
+            let change = circuit.place(change, route);
+            circuit.xor(wire, &change)
+        });
+        Self::from_wires(self.scalar, self.lanes, wires)
+    }
+
+    pub fn concatenate(circuit: &mut Circuit, scalar: Scalar, parts: &[&Self]) -> Self {
+        if !parts.iter().any(|part| part.is_shared()) {
+            let words: Vec<_> = parts.iter().flat_map(|part| part.words()).collect();
+            return Self::clear(scalar, words.concat());
+        }
+        let numbers: Vec<_> = parts.iter().map(|part| (part.wires(circuit), part.lanes)).collect();
+        let wires = (0..scalar.bits() as usize).map(|bit| {
+            let pieces: Vec<_> =
+                numbers.iter().map(|(number, lanes)| (number[bit].clone(), *lanes)).collect();
+            circuit.concatenate(&pieces)
+        });
+        Self::from_wires(scalar, parts.iter().map(|part| part.lanes).sum(), wires.collect())
+    }
+
+    /// Each column's words, unless any of them is shared.
+    fn all_words<const N: usize>(columns: [&Self; N]) -> [Option<Cow<'_, [u64]>>; N] {
+        let clear = !columns.iter().any(|column| column.is_shared());
+        columns.map(|column| clear.then(|| column.words().ok()).flatten())
+    }
+
+    fn rewire(
+        &self,
+        circuit: &mut Circuit,
+        lanes: usize,
+        gate: impl Fn(&mut Circuit, &Wire) -> Wire,
+    ) -> Self {
+        let wires = self.wires(circuit).iter().map(|wire| gate(circuit, wire)).collect();
+        Self::from_wires(self.scalar, lanes, wires)
+    }
+}

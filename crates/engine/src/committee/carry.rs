@@ -1,0 +1,237 @@
+//! What an auction leaves to the next window: lasting state, the variables of later stages, and its abort.
+//!
+//! A carry is public. It has two strings: one in the clear, for clear values and the lengths of all lists, and
+//! one for shared values, under a pad that nobody holds. Which value goes where follows from its mechanism
+//! alone, because the next window may batch its auctions differently. Both strings start with the state, which
+//! has a fixed length, so state that a stage does not change is passed on without being looked at.
+
+use crate::{
+    Auction, Error,
+    bytes::{self, Finished, Piece, width},
+    column::Column,
+    data::Data,
+    machine::{Effects, carried_into},
+    segments::Segments,
+};
+use bulkhead_circuit::Circuit;
+use bulkhead_compiler::Compiled;
+use bulkhead_language::{ir::Type, scalar::Scalar};
+use bulkhead_primitives::{AuctionId, Party, codec};
+use bulkhead_sharing::{Carry, Joint, Rows};
+use serde::{Deserialize, Serialize};
+use std::{ops::Range, sync::Arc};
+
+const BAD_CARRY: Error = Error::Malformed("carry");
+
+/// A carry. `T` holds the shared values.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+pub struct Sealed<T> {
+    pub guilty: Option<Party>,
+    clear: Vec<u8>,
+    secret: T,
+}
+
+/// A carry whose pad has been taken off, in shares.
+pub type Inheritance = Sealed<Rows>;
+
+/// The type of each scalar of state, and whether it is clear.
+fn state(compiled: &Compiled) -> impl Iterator<Item = (Type, bool)> {
+    let declared = compiled.program.state.iter().zip(&compiled.state);
+    declared.map(|(state, mechanism)| (Type { scalar: state.scalar, depth: 0 }, mechanism.is_clear()))
+}
+
+/// The same, for the variables that a stage inherits.
+fn variables(compiled: &Compiled, stage: usize) -> impl Iterator<Item = (Type, bool)> {
+    carried_into(compiled, stage)
+        .iter()
+        .map(|&var| (compiled.program[var].ty, compiled.mechanism(var).is_clear()))
+}
+
+/// How much of the clear string and of the secret one is state.
+fn state_bytes(compiled: &Compiled) -> [usize; 2] {
+    [true, false].map(|wanted| {
+        state(compiled).filter(|&(_, clear)| clear == wanted).map(|(ty, _)| width(ty.scalar)).sum()
+    })
+}
+
+impl Inheritance {
+    /// Its `guilty` is whoever keeps this stage from starting.
+    pub fn receive(
+        compiled: &Compiled,
+        stage: usize,
+        auction: &Auction,
+        joint: &mut impl Joint,
+    ) -> Result<Self, Error> {
+        let mut inheritance = if auction.carry.is_empty() {
+            Self::initial(compiled, stage)
+        } else {
+            let Sealed { guilty, clear, secret } = codec::decode(&auction.carry).map_err(|_| BAD_CARRY)?;
+            let (mut secret, mut pad) = (Rows::public(secret), Rows::default());
+            if secret.bytes() > 0 {
+                joint.carry_pad(Carry::Read, auction.number, secret.bytes(), &mut pad);
+            }
+            bytes::mask_tail(&mut secret, &pad);
+            Self { guilty, clear, secret }
+        };
+        let blamed = compiled.interface().blame(auction.equivocators.iter().copied(), &auction.parameters);
+        inheritance.guilty = inheritance.guilty.or(blamed);
+        let [clear, secret] = state_bytes(compiled);
+        (inheritance.clear.len() >= clear && inheritance.secret.bytes() >= secret)
+            .then_some(inheritance)
+            .ok_or(BAD_CARRY)
+    }
+
+    /// The declared state, and zero for any variable.
+    fn initial(compiled: &Compiled, stage: usize) -> Self {
+        let mut initial = Self::default();
+        let words = compiled.program.state.iter().map(|state| state.initial).chain(std::iter::repeat(0));
+        for ((ty, clear), word) in state(compiled).chain(variables(compiled, stage)).zip(words) {
+            match (ty.depth, clear) {
+                (0, true) => bytes::put(&mut initial.clear, ty.scalar, word),
+                (0, false) => bytes::put_public(&mut initial.secret, ty.scalar, word),
+                _ => bytes::put(&mut initial.clear, Scalar::COUNT, 0),
+            }
+        }
+        initial
+    }
+}
+
+/// The state and the inherited variables, with a lane for each heir.
+pub fn restore(
+    compiled: &Compiled,
+    stage: usize,
+    heirs: &[&Inheritance],
+    circuit: &mut Circuit,
+) -> Result<(Vec<Column>, Vec<Data>), Error> {
+    let unread = heirs
+        .iter()
+        .map(|heir| Unread { clear: &heir.clear, secret: heir.secret.planes.each_ref().map(Vec::as_slice) });
+    let mut unread: Vec<_> = unread.collect();
+    let mut read = |(ty, clear): (Type, bool)| {
+        let mut found =
+            Found { ty, clear, lengths: vec![Vec::new(); ty.depth.into()], rows: Rows::default() };
+        unread.iter_mut().try_for_each(|unread| found.read(0, unread)).ok_or(BAD_CARRY)?;
+        Ok(found.into_data(circuit))
+    };
+    let state = state(compiled).map(&mut read).map(|data| Ok(data?.column)).collect::<Result<_, Error>>()?;
+    Ok((state, variables(compiled, stage).map(read).collect::<Result<_, Error>>()?))
+}
+
+struct Unread<'a> {
+    clear: &'a [u8],
+    secret: [&'a [u8]; 3],
+}
+
+/// One variable, as far as it has been read from the carries of a batch.
+struct Found {
+    ty: Type,
+    clear: bool,
+    /// For each level of nesting.
+    lengths: Vec<Vec<u32>>,
+    /// Only plane 0 if it is clear.
+    rows: Rows,
+}
+
+impl Found {
+    fn read(&mut self, level: usize, unread: &mut Unread) -> Option<()> {
+        if let Some(lengths) = self.lengths.get_mut(level) {
+            let length = bytes::get(unread.clear.split_off(..width(Scalar::COUNT))?, Scalar::COUNT);
+            lengths.push(length as u32);
+            return (0..length).try_for_each(|_| self.read(level + 1, unread));
+        }
+        let sources = if self.clear { std::slice::from_mut(&mut unread.clear) } else { &mut unread.secret };
+        for (plane, source) in self.rows.planes.iter_mut().zip(sources) {
+            plane.extend(source.split_off(..width(self.ty.scalar))?);
+        }
+        Some(())
+    }
+
+    fn into_data(self, circuit: &mut Circuit) -> Data {
+        let (scalar, planes) = (self.ty.scalar, self.rows.planes.each_ref().map(Vec::as_slice));
+        let cells = planes[0].chunks(width(scalar));
+        let column = if self.clear {
+            Column::clear(scalar, cells.map(|cell| bytes::get(cell, scalar)).collect())
+        } else {
+            let mut wires = circuit.shared_rows(planes, cells.len(), width(scalar));
+            wires.truncate(scalar.bits() as usize);
+            Column::from_wires(scalar, cells.len(), wires)
+        };
+        Data { nesting: self.lengths.into_iter().map(Segments::new).map(Arc::new).collect(), column }
+    }
+}
+
+/// What a stage leaves, in all its lanes. With each value goes whether it is clear.
+pub struct Bequest {
+    /// Empty if the stage leaves the state alone.
+    state: Vec<(Finished, bool)>,
+    state_bytes: [usize; 2],
+    variables: Vec<(Finished, bool)>,
+    ends_round: bool,
+}
+
+impl Bequest {
+    pub fn new(compiled: &Compiled, stage: usize, effects: &Effects) -> Result<Self, Error> {
+        let finish = |(data, (_, clear)): (&Data, (Type, bool))| {
+            Ok((if clear { Finished::clear(data)? } else { Finished::shared(data) }, clear))
+        };
+        let kept: Vec<_> = effects.state.iter().flatten().cloned().map(Data::from).collect();
+        if !kept.is_empty() && kept.len() != effects.state.len() {
+            return Err(Error::Invalid("only some of the state is kept"));
+        }
+        Ok(Self {
+            state: kept.iter().zip(state(compiled)).map(finish).collect::<Result<_, Error>>()?,
+            state_bytes: state_bytes(compiled),
+            variables: effects
+                .carried
+                .iter()
+                .zip(variables(compiled, stage + 1))
+                .map(finish)
+                .collect::<Result<_, Error>>()?,
+            ends_round: stage + 1 == compiled.program.stages.len(),
+        })
+    }
+
+    /// Appends one auction's secrets under this window's pad. `lane` is `None` if the auction has aborted.
+    pub fn write(
+        &self,
+        inheritance: &Inheritance,
+        lane: Option<usize>,
+        guilty: Option<Party>,
+        auction: AuctionId,
+        masked: &mut Rows,
+        joint: &mut impl Joint,
+    ) -> Sealed<Range<usize>> {
+        let (mut clear, start) = (Vec::new(), masked.bytes());
+        if lane.is_none() || self.state.is_empty() {
+            clear.extend(&inheritance.clear[..self.state_bytes[0]]);
+            for (plane, old) in masked.planes.iter_mut().zip(&inheritance.secret.planes) {
+                plane.extend(&old[..self.state_bytes[1]]);
+            }
+        }
+        for (lane, (value, is_clear)) in
+            self.state.iter().chain(&self.variables).filter_map(|value| Some((lane?, value)))
+        {
+            value.visit(0, lane, &mut |piece| match piece {
+                Piece::Length(length) => bytes::put(&mut clear, Scalar::COUNT, length),
+                Piece::Scalar(place) if *is_clear => {
+                    bytes::put(&mut clear, value.scalar, value.planes[0][place])
+                }
+                Piece::Scalar(place) => value.put_share(place, masked),
+            });
+        }
+        if masked.bytes() > start {
+            let mut pad = Rows::default();
+            joint.carry_pad(Carry::Write, auction, masked.bytes() - start, &mut pad);
+            bytes::mask_tail(masked, &pad);
+        }
+        Sealed { guilty: guilty.filter(|_| !self.ends_round), clear, secret: start..masked.bytes() }
+    }
+}
+
+impl Sealed<Range<usize>> {
+    /// Nothing at all, if there is nothing to leave.
+    pub fn encode(self, opened: &[u8]) -> Vec<u8> {
+        let sealed = Sealed { guilty: self.guilty, clear: self.clear, secret: opened[self.secret].to_vec() };
+        if sealed == Sealed::default() { Vec::new() } else { codec::encode(&sealed).into() }
+    }
+}

@@ -1,0 +1,113 @@
+//! The committee's side: one stage of a batch of auctions, from tables of bids to outcomes.
+//!
+//! 1. An auction that aborted in an earlier stage, or that the policy for equivocators aborts now, gets no
+//!    lane. Nothing of it is computed or opened.
+//! 2. The other equivocators' bids are dropped, and then the commitments are opened ([`inputs`]).
+//! 3. The [`machine`] runs the stage.
+//! 4. Private outputs ([`outputs`]) and the secrets to be kept ([`carry`]) are masked by their pads while
+//!    still in shares, and all opened in one exchange.
+
+mod carry;
+mod inputs;
+mod outputs;
+
+use crate::{
+    Auction, Batch, Cleared, Engine, Error, bytes,
+    machine::{self, Effects, Given},
+};
+use bulkhead_circuit::{Circuit, Number, Route};
+use bulkhead_primitives::{Outcome, Party};
+use bulkhead_sharing::{Joint, Rows};
+use carry::{Bequest, Inheritance, Sealed};
+use outputs::Outputs;
+use std::ops::Range;
+
+/// One auction's ending, with the places among the masked bytes of what is still to be opened.
+#[derive(Default)]
+struct Draft {
+    guilty: Option<Party>,
+    public: Vec<u8>,
+    private: Vec<(Party, Range<usize>)>,
+    carry: Sealed<Range<usize>>,
+}
+
+impl Engine {
+    /// Runs the stage of the batch's window, and gives each auction's ending in the batch's order.
+    ///
+    /// It computes for long between its waits, so it belongs on a thread where that delays nothing else.
+    pub async fn clear(&self, batch: &Batch, joint: &mut impl Joint) -> Result<Vec<Cleared>, Error> {
+        let (compiled, stage) = (&*self.compiled, usize::from(batch.window.stage));
+        if stage >= compiled.program.stages.len() {
+            return Err(Error::Malformed("window"));
+        }
+        let inherit = |auction| Inheritance::receive(compiled, stage, auction, joint);
+        let inheritances: Vec<_> = batch.auctions.iter().map(inherit).collect::<Result<_, _>>()?;
+        let running = Route::keeping(inheritances.iter().map(|inheritance| inheritance.guilty.is_none()));
+        let mut publics = vec![Vec::new(); running.lanes()];
+        let effects = self.run_stage(batch, &running, &inheritances, &mut publics, joint).await?;
+
+        let (outputs, bequest) =
+            (Outputs::new(compiled, &effects)?, Bequest::new(compiled, stage, &effects)?);
+        let (mut masked, mut lanes) = (Rows::default(), publics.into_iter().enumerate());
+        let draft = |(auction, inheritance): (&Auction, &Inheritance)| {
+            let ran = inheritance.guilty.is_none().then(|| lanes.next()).flatten();
+            let guilty = ran.as_ref().map_or(inheritance.guilty, |(lane, _)| effects.guilty[*lane]);
+            let (mut draft, survivor) =
+                (Draft { guilty, ..Draft::default() }, ran.filter(|_| guilty.is_none()));
+            let lane = survivor.as_ref().map(|(lane, _)| *lane);
+            if let Some((lane, openings)) = survivor {
+                draft.public = openings;
+                outputs.write_public(lane, &mut draft.public);
+                draft.private = outputs.write_private(lane, auction.number, &mut masked, joint);
+            }
+            draft.carry = bequest.write(inheritance, lane, guilty, auction.number, &mut masked, joint);
+            draft
+        };
+        let drafts: Vec<_> = batch.auctions.iter().zip(&inheritances).map(draft).collect();
+        let opened = bytes::open(&masked, joint).await;
+        Ok(drafts.into_iter().map(|draft| draft.complete(&opened)).collect())
+    }
+
+    /// What the stage leaves for the auctions that are `running`, with every gate of it run.
+    async fn run_stage(
+        &self,
+        batch: &Batch,
+        running: &Route,
+        inheritances: &[Inheritance],
+        publics: &mut [Vec<u8>],
+        joint: &mut impl Joint,
+    ) -> Result<Effects, Error> {
+        let (stage, mut circuit) = (usize::from(batch.window.stage), Circuit::new(self.shape));
+        let inputs = self.read_inputs(batch, running, publics, &mut circuit, joint).await?;
+        let (state, carried) =
+            carry::restore(&self.compiled, stage, &chosen(inheritances, running), &mut circuit)?;
+        let given = Given { auctions: chosen(&batch.auctions, running), inputs, state, carried };
+        let effects = machine::run(&self.compiled, stage, given, &mut circuit, joint).await?;
+        let secrets = secrets(&effects, &mut circuit);
+        circuit.evaluate(&secrets, joint).await;
+        Ok(effects)
+    }
+}
+
+fn chosen<'a, T>(items: &'a [T], route: &Route) -> Vec<&'a T> {
+    route.indices().iter().map(|&place| &items[place as usize]).collect()
+}
+
+/// The wires of all that leaves a stage in shares.
+fn secrets(effects: &Effects, circuit: &mut Circuit) -> Number {
+    let sent = effects.deliveries.iter().flat_map(|delivery| &delivery.values).chain(&effects.carried);
+    let columns = sent.map(|data| &data.column).chain(effects.state.iter().flatten());
+    columns.filter(|column| column.is_shared()).flat_map(|column| column.wires(circuit)).collect()
+}
+
+impl Draft {
+    fn complete(self, opened: &[u8]) -> Cleared {
+        let private =
+            self.private.into_iter().map(|(party, place)| (party, opened[place].to_vec())).collect();
+        let outcome = match self.guilty {
+            Some(guilty) => Outcome::Abort { guilty },
+            None => Outcome::Result { public: self.public, private },
+        };
+        Cleared { outcome, carry: self.carry.encode(opened) }
+    }
+}

@@ -1,0 +1,100 @@
+//! From a stage's deliveries to the bytes of each auction's result, as [`crate::bidder`] reads them.
+
+use crate::{
+    Error,
+    bytes::{self, Finished, TAG},
+    machine::{Delivery, Effects},
+};
+use bulkhead_compiler::Compiled;
+use bulkhead_primitives::{AuctionId, Party};
+use bulkhead_sharing::{Joint, Rows};
+use std::ops::Range;
+
+pub struct Outputs {
+    /// In the program's order.
+    parcels: Vec<Parcel>,
+}
+
+/// A delivery whose gates have run.
+struct Parcel {
+    output: usize,
+    to: Option<Finished>,
+    when: Option<Finished>,
+    values: Vec<Finished>,
+}
+
+impl Parcel {
+    fn new(compiled: &Compiled, delivery: &Delivery) -> Result<Self, Error> {
+        let Delivery { output, to, when, values } = delivery;
+        if compiled.interface().outputs[*output].public != to.is_none() {
+            return Err(Error::Invalid("an output has the wrong recipient"));
+        }
+        let values = match to {
+            None => values.iter().map(Finished::clear).collect::<Result<_, _>>()?,
+            Some(_) => values.iter().map(Finished::shared).collect(),
+        };
+        let [to, when] = [to, when].map(|data| data.as_ref().map(Finished::clear).transpose());
+        Ok(Self { output: *output, to: to?, when: when?, values })
+    }
+
+    /// 1 if each row of a list goes to its own party, and 0 if the whole lane goes to one or to all.
+    fn level(&self) -> usize {
+        self.to.as_ref().map_or(0, |to| to.nesting.len())
+    }
+
+    /// The lane itself, or its rows: those of them that are to be handed over.
+    fn places(&self, lane: usize) -> impl Iterator<Item = usize> {
+        let rows = self.to.as_ref().and_then(|to| to.nesting.first()).map(|segments| segments.run(lane));
+        let places = rows.map_or(lane..lane + 1, |rows| rows.start as usize..rows.end as usize);
+        places.filter(|&place| self.when.as_ref().is_none_or(|when| when.planes[0][place] != 0))
+    }
+}
+
+impl Outputs {
+    pub fn new(compiled: &Compiled, effects: &Effects) -> Result<Self, Error> {
+        let parcels = effects.deliveries.iter().map(|delivery| Parcel::new(compiled, delivery));
+        Ok(Self { parcels: parcels.collect::<Result<_, _>>()? })
+    }
+
+    pub fn write_public(&self, lane: usize, to: &mut Vec<u8>) {
+        for parcel in
+            self.parcels.iter().filter(|parcel| parcel.to.is_none() && parcel.places(lane).count() > 0)
+        {
+            bytes::put(to, TAG, parcel.output as u64);
+            parcel.values.iter().for_each(|value| value.write_clear(lane, to));
+        }
+    }
+
+    /// Appends one string for each recipient, under its pad, and says where each lies. A pad masks one string
+    /// only, so all that a party gets from an auction goes together.
+    pub fn write_private(
+        &self,
+        lane: usize,
+        auction: AuctionId,
+        masked: &mut Rows,
+        joint: &mut impl Joint,
+    ) -> Vec<(Party, Range<usize>)> {
+        let mut entries = Vec::new();
+        for parcel in &self.parcels {
+            let Some(to) = &parcel.to else { continue };
+            entries.extend(
+                parcel.places(lane).map(|place| (Party::from_word(to.planes[0][place]), parcel, place)),
+            );
+        }
+        entries.sort_by_key(|&(party, ..)| party);
+
+        let mut pad = Rows::default();
+        let write = |entries: &[(Party, &Parcel, usize)]| {
+            let (recipient, start) = (entries[0].0, masked.bytes());
+            for &(_, parcel, place) in entries {
+                bytes::put_public(masked, TAG, parcel.output as u64);
+                parcel.values.iter().for_each(|value| value.write_shares(parcel.level(), place, masked));
+            }
+            pad.clear();
+            joint.output_pad(recipient, auction, masked.bytes() - start, &mut pad);
+            bytes::mask_tail(masked, &pad);
+            (recipient, start..masked.bytes())
+        };
+        entries.chunk_by(|a, b| a.0 == b.0).map(write).collect()
+    }
+}

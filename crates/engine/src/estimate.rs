@@ -1,0 +1,130 @@
+//! What a stage will cost, and which shape of circuit makes that least.
+
+use crate::{Batch, Engine, Error, Seat, Shape};
+use bulkhead_compiler::Compiled;
+use bulkhead_language::{
+    interface::{Giver, Input},
+    scalar::Scalar,
+};
+use bulkhead_primitives::{Party, Window};
+use bulkhead_sharing::InTheClear;
+use futures::FutureExt;
+
+/// An operator sends each peer one bit for an AND's triple, and two to use it.
+const BITS_PER_AND: u64 = 3;
+/// A real round's sizes are not known in advance, so a dry run takes auctions in these proportions.
+const SAMPLE: [usize; 8] = [8, 2, 24, 4, 12, 3, 6, 5];
+/// A dry run has no more bids than this in its mean auction. The rest is scaled.
+const MAX_SAMPLE_BIDS: usize = 1 << 12;
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Estimate {
+    pub and_gates: u64,
+    /// One after another, each taking half a round trip.
+    pub exchanges: u64,
+    /// By each operator, for triples, ANDs and openings.
+    pub sent_bytes: u64,
+}
+
+/// A layer costs half a round trip, and an AND costs the time to send its bits to every peer.
+pub fn shape(compiled: &Compiled) -> Shape {
+    let network = compiled.options.network;
+    let bits_in_flight = u64::from(network.round_trip_micros) * u64::from(network.megabits_per_second) / 2;
+    Shape { ands_per_layer: bits_in_flight / (BITS_PER_AND * peers(compiled)) }
+}
+
+fn peers(compiled: &Compiled) -> u64 {
+    compiled.interface().committee.size() as u64 - 1
+}
+
+impl Engine {
+    /// The cost of one stage of so many auctions with so many bids in all for each input, as one batch.
+    ///
+    /// It runs a few made-up auctions in the clear and scales up, which takes some milliseconds. Nothing may
+    /// depend on it being right: a program whose work follows the values that it releases can cost anything.
+    pub fn estimate(&self, stage: u8, auctions: usize, bids_per_input: &[usize]) -> Estimate {
+        if auctions == 0 {
+            return Estimate::default();
+        }
+        let sample = if auctions < SAMPLE.len() { &[1][..] } else { &SAMPLE };
+        let largest_mean = bids_per_input.iter().max().map_or(0, |bids| bids / auctions);
+        let thinning = largest_mean.div_ceil(MAX_SAMPLE_BIDS).max(1);
+        let scale = |count: u64| count.saturating_mul((auctions * thinning) as u64) / sample.len() as u64;
+        let shape = Shape { ands_per_layer: self.shape.ands_per_layer / scale(1).max(1) };
+        let count = |input: usize, weight: usize| {
+            let in_sample = bids_per_input.get(input).map_or(0, |bids| bids.saturating_mul(sample.len()))
+                / (auctions * thinning);
+            in_sample.saturating_mul(weight).div_ceil(sample.iter().sum())
+        };
+        let joint = self.clone().with_shape(shape).dry_run(stage, sample, count).unwrap_or_default();
+        let sent_bits = scale(joint.ands * BITS_PER_AND + joint.opened_bits);
+        Estimate {
+            and_gates: scale(joint.ands),
+            exchanges: joint.exchanges,
+            sent_bytes: sent_bits.saturating_mul(peers(&self.compiled)) / 8,
+        }
+    }
+
+    /// Runs the stages up to `last`, and returns the counts of that one.
+    fn dry_run(
+        &self,
+        last: u8,
+        sample: &[usize],
+        count: impl Fn(usize, usize) -> usize,
+    ) -> Result<InTheClear, Error> {
+        let (mut joint, mut carries) = (InTheClear::default(), Vec::new());
+        for stage in 0..=last {
+            let mut batch = self.empty_batch(Window { deployment: 0, round: 0, stage });
+            for &weight in sample {
+                self.make_up_auction(&mut batch, |input| count(input, weight))?;
+            }
+            batch.auctions.iter_mut().zip(carries).for_each(|(auction, carry)| auction.carry = carry);
+            joint = InTheClear::new(stage.into());
+            let endings =
+                self.clear(&batch, &mut joint).now_or_never().expect("a committee of one never waits")?;
+            carries = endings.into_iter().map(|ending| ending.carry).collect();
+        }
+        Ok(joint)
+    }
+
+    fn make_up_auction(&self, batch: &mut Batch, count: impl Fn(usize) -> usize) -> Result<(), Error> {
+        let (interface, window, auction) =
+            (self.compiled.interface(), batch.window, batch.auctions.len() as u32);
+        let word = |scalar: Scalar, seed: usize| {
+            if scalar == Scalar::Party { 0 } else { (1 + seed as u64 % 7) & scalar.mask() }
+        };
+        let columns = interface.parameter_shape().columns();
+        let parameters: Vec<_> = columns.iter().map(|ty| word(ty.scalar, auction as usize)).collect();
+        batch.begin(auction, &parameters, Vec::new());
+        for (index, input) in interface.inputs.iter().enumerate() {
+            let columns = input.shape.columns();
+            for (seed, (party, slot)) in made_up_places(input, &parameters, count(index)).enumerate() {
+                let seat = Seat { window, auction, parameters: &parameters, party };
+                if self.may_give(&seat, index, slot) {
+                    let bid: Vec<_> =
+                        columns.iter().map(|ty| word(ty.scalar, seed + auction as usize)).collect();
+                    batch.inputs[index].push_unshared(
+                        party,
+                        slot,
+                        &self.prepare_words(&seat, index, slot, &bid, &[0; 32])?,
+                    );
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Senders and slots for some bids, in bidder order: a few busy bidders, and more that are not.
+fn made_up_places(input: &Input, parameters: &[u64], bids: usize) -> impl Iterator<Item = (Party, u8)> {
+    let (first, members) = match input.givers.first() {
+        Some(Giver::Role(role)) => (Party { role: *role, number: 0 }, bids),
+        Some(Giver::Parameter(word)) => (Party::from_word(parameters.get(*word).copied().unwrap_or(0)), 1),
+        None => (Party::from_word(0), 0),
+    };
+    let slots = move |rank: usize| if input.slots { (bids / 4 / (rank + 1)).clamp(1, 256) } else { 1 };
+    let places = (0..members).flat_map(move |rank| {
+        (0..slots(rank)).map(move |slot| (Party { number: first.number + rank as u32, ..first }, slot as u8))
+    });
+    places.take(bids)
+}

@@ -1,0 +1,116 @@
+//! Making lists, and taking them apart.
+
+use super::{Body, Machine, frame::Frame, scalars};
+use crate::{
+    Error,
+    column::Column,
+    data::{Data, check_rows},
+    segments::Segments,
+};
+use bulkhead_circuit::{Route, Wire};
+use bulkhead_language::{
+    ir::{Type, Var},
+    scalar::Scalar,
+};
+use bulkhead_sharing::Joint;
+use std::sync::Arc;
+
+impl<J: Joint> Machine<'_, J> {
+    /// The shape that some parallel lists share, and their rows.
+    pub(super) fn table(
+        &mut self,
+        lists: &[Var],
+        frame: &Arc<Frame>,
+    ) -> Result<(Arc<Segments>, Vec<Data>), Error> {
+        let lists = self.read_all(lists, frame)?;
+        let segments = lists.first().ok_or(Error::Invalid("an operation has no list"))?.segments()?.clone();
+        Ok((segments, lists.iter().map(Data::rows).collect()))
+    }
+
+    pub(super) async fn map(
+        &mut self,
+        lists: &[Var],
+        body: Body<'_>,
+        frame: &Arc<Frame>,
+    ) -> Result<Vec<Data>, Error> {
+        let (segments, rows) = self.table(lists, frame)?;
+        let owners = segments.clone();
+        let inner = frame.inner(segments.rows(), move || owners.owners().clone());
+        let results = self.run_body(body, &inner, rows).await?;
+        Ok(results.into_iter().map(|rows| rows.nested(&segments)).collect())
+    }
+
+    pub(super) fn list(&mut self, items: &[Var], ty: Type, frame: &Arc<Frame>) -> Result<Data, Error> {
+        let (lanes, length) = (frame.lanes as u32, items.len() as u32);
+        check_rows([u64::from(lanes) * u64::from(length)])?;
+        let items = self.read_all(items, frame)?;
+        let item_by_item = Data::concatenate(self.circuit, Type { depth: ty.depth - 1, ..ty }, &items)?;
+        let order = (0..lanes).flat_map(|lane| (0..length).map(move |item| item * lanes + lane));
+        let rows = item_by_item.take(self.circuit, &Route::new(item_by_item.lanes(), order.collect()))?;
+        Ok(rows.nested(&Arc::new(Segments::new((0..lanes).map(|_| length)))))
+    }
+
+    pub(super) fn range(&mut self, count: Var, frame: &Arc<Frame>) -> Result<Data, Error> {
+        let count = self.read(count, frame)?.column;
+        let counts = count.words()?;
+        check_rows(counts.iter().copied())?;
+        let rows = Column::clear(Scalar::COUNT, counts.iter().flat_map(|&count| 0..count).collect());
+        Ok(Data::from(rows).nested(&Arc::new(Segments::new(counts.iter().map(|&count| count as u32)))))
+    }
+
+    pub(super) fn length(&mut self, list: Var, frame: &Arc<Frame>) -> Result<Data, Error> {
+        let (list, depth) = self.at_home(list)?;
+        let lengths =
+            Data::from(Column::clear(Scalar::COUNT, list.segments()?.lengths().map(u64::from).collect()));
+        match frame.route_from(depth) {
+            Some(route) => lengths.take(self.circuit, route),
+            None => Ok(lengths),
+        }
+    }
+
+    pub(super) fn flatten(&mut self, list: Var, frame: &Arc<Frame>) -> Result<Data, Error> {
+        let list = self.read(list, frame)?;
+        let (outer, rows) = (list.segments()?, list.rows());
+        let inner = rows.segments()?.offsets();
+        let joined = Segments::from_offsets(outer.offsets().iter().map(|&row| inner[row as usize]).collect());
+        Ok(rows.rows().nested(&Arc::new(joined)))
+    }
+
+    /// A clear index reads the list where it lies, so a `Map` of lookups does not copy it for every row.
+    pub(super) fn index(&mut self, list: Var, index: Var, frame: &Arc<Frame>) -> Result<Data, Error> {
+        let index = self.read(index, frame)?.column;
+        if index.is_shared() {
+            let list = self.read(list, frame)?;
+            return Ok(self.secret_index(&list, &index)?.into());
+        }
+        let ((list, depth), places) = (self.at_home(list)?, index.words()?);
+        let (segments, owners) = (list.segments()?, frame.route_from(depth).map(Route::indices));
+        let row = |lane: usize| {
+            let run = segments.run(owners.map_or(lane, |owners| owners[lane] as usize));
+            (places[lane] < run.len() as u64).then(|| run.start + places[lane] as u32)
+        };
+        let rows = Route::new(segments.rows(), (0..frame.lanes).filter_map(row).collect());
+        let found = Route::keeping((0..frame.lanes).map(|lane| row(lane).is_some()));
+        Ok(list.rows().take(self.circuit, &rows)?.place(self.circuit, &found))
+    }
+
+    /// Each bit of the index, from the lowest, halves the list.
+    fn secret_index(&mut self, list: &Data, index: &Column) -> Result<Column, Error> {
+        let ([segments], circuit) = (&list.nesting[..], &mut *self.circuit) else {
+            return Err(Error::Invalid("a secret decides a length"));
+        };
+        let flag = |wire: Wire| Column::from_wires(Scalar::Bool, index.lanes, vec![wire]);
+        let (mut segments, mut rows, mut bits) =
+            (segments.clone(), list.column.clone(), index.wires(circuit).into_iter());
+        while segments.longest() > 1 {
+            let pairing = segments.pair_up();
+            let odd = flag(bits.next().unwrap_or(Wire::ZERO)).take(circuit, pairing.next.owners());
+            let even_rows = rows.take(circuit, &pairing.heads);
+            let odd_rows = rows.take(circuit, &pairing.tails).place(circuit, &pairing.paired);
+            rows = scalars::select(circuit, &odd, &odd_rows, &even_rows)?;
+            segments = Arc::new(pairing.next);
+        }
+        let (beyond, row) = (flag(circuit.any(bits.as_slice())), rows.place(circuit, &segments.occupied()));
+        scalars::select(circuit, &beyond, &Column::uniform(row.scalar, row.lanes, 0), &row)
+    }
+}

@@ -1,0 +1,60 @@
+//! Loops whose length differs from lane to lane.
+
+use super::{Body, Machine, frame::Frame};
+use crate::{Error, data::Data};
+use bulkhead_circuit::{Circuit, Route};
+use bulkhead_language::ir::Var;
+use bulkhead_sharing::Joint;
+use std::sync::Arc;
+
+impl<J: Joint> Machine<'_, J> {
+    /// All lanes take each turn together. One whose list has run out retires, and costs nothing more.
+    pub(super) async fn repeat(
+        &mut self,
+        lists: &[Var],
+        initial: &[Var],
+        body: Body<'_>,
+        frame: &Arc<Frame>,
+    ) -> Result<Vec<Data>, Error> {
+        let (segments, rows) = self.table(lists, frame)?;
+        let mut carried = self.read_all(initial, frame)?;
+        let (mut active, mut turn) = (Route::new(frame.lanes, (0..frame.lanes as u32).collect()), 0);
+        let (mut retired, mut retirement_order) = (vec![Vec::new(); carried.len()], Vec::new());
+        let length = |lane: &u32| segments.run(*lane as usize).len() as u32;
+
+        while let Some(shortest) = active.indices().iter().map(length).min() {
+            let owners = active.clone();
+            let inner = frame.inner(active.lanes(), move || owners);
+            for turn in turn..shortest {
+                let places = active.indices().iter().map(|&lane| segments.run(lane as usize).start + turn);
+                carried.extend(take_all(
+                    self.circuit,
+                    &rows,
+                    &Route::new(segments.rows(), places.collect()),
+                )?);
+                carried = self.run_body(body, &inner, carried).await?;
+            }
+            turn = shortest;
+
+            let [leaving, staying] = [true, false].map(|done| {
+                Route::keeping(active.indices().iter().map(|lane| (length(lane) == turn) == done))
+            });
+            let results = take_all(self.circuit, &carried, &leaving)?;
+            retired.iter_mut().zip(results).for_each(|(parts, part)| parts.push(part));
+            retirement_order.extend(leaving.apply(active.indices()));
+            (carried, active) = (take_all(self.circuit, &carried, &staying)?, active.then(&staying));
+        }
+
+        let mut places = vec![0; frame.lanes];
+        (0..).zip(retirement_order).for_each(|(place, lane)| places[lane as usize] = place);
+        let (back_in_order, program) = (Route::new(frame.lanes, places), &self.compiled.program);
+        let result = |(parts, &var): (&Vec<Data>, &Var)| {
+            Data::concatenate(self.circuit, program[var].ty, parts)?.take(self.circuit, &back_in_order)
+        };
+        retired.iter().zip(initial).map(result).collect()
+    }
+}
+
+fn take_all(circuit: &mut Circuit, values: &[Data], route: &Route) -> Result<Vec<Data>, Error> {
+    values.iter().map(|data| data.take(circuit, route)).collect()
+}

@@ -1,0 +1,308 @@
+//! Runs one stage of the committee's program for all the auctions of a batch at once.
+//!
+//! Each statement is interpreted once, on whole columns. A `Map` is not a loop: its body runs once, in a
+//! [`Frame`] with a lane for every row of every auction. Work on clear columns is done at once. Work on
+//! shared ones only adds gates to a [`Circuit`], which runs when something has to be opened.
+
+mod frame;
+mod lists;
+mod loops;
+mod plan;
+mod scalars;
+mod sort;
+mod trees;
+
+use crate::{Auction, Error, column::Column, data::Data};
+use bulkhead_circuit::{Circuit, Number};
+use bulkhead_compiler::Compiled;
+use bulkhead_language::{
+    ir::{Block, Op, Statement, Var},
+    scalar::Scalar,
+};
+use bulkhead_primitives::Party;
+use bulkhead_sharing::Joint;
+use frame::Frame;
+use futures::future::BoxFuture;
+use plan::{Plan, Step};
+use std::sync::Arc;
+
+/// What a stage starts from, with a lane for each auction that it runs.
+pub struct Given<'a> {
+    pub auctions: Vec<&'a Auction>,
+    /// The results of each input's statement.
+    pub inputs: Vec<Vec<Data>>,
+    pub state: Vec<Column>,
+    /// What the stage before left, as [`Compiled::carried`] lists it.
+    pub carried: Vec<Data>,
+}
+
+/// What a stage leaves.
+#[derive(Default)]
+pub struct Effects {
+    pub deliveries: Vec<Delivery>,
+    /// For each auction, whom its first abort names.
+    pub guilty: Vec<Option<Party>>,
+    /// For each scalar of state, its next value if the stage gave one.
+    pub state: Vec<Option<Column>>,
+    pub carried: Vec<Data>,
+}
+
+/// The operands of an [`Op::Output`].
+pub struct Delivery {
+    pub output: usize,
+    pub to: Option<Data>,
+    pub when: Option<Data>,
+    pub values: Vec<Data>,
+}
+
+pub async fn run(
+    compiled: &Compiled,
+    stage: usize,
+    mut given: Given<'_>,
+    circuit: &mut Circuit,
+    joint: &mut impl Joint,
+) -> Result<Effects, Error> {
+    let (inherited, bequeathed) = (carried_into(compiled, stage), carried_into(compiled, stage + 1));
+    let (plan, _) = Plan::new(inherited, &compiled.program.stages[stage], bequeathed);
+    let (frame, arguments) = (Frame::outermost(given.auctions.len()), std::mem::take(&mut given.carried));
+    let effects = Effects {
+        guilty: vec![None; frame.lanes],
+        state: vec![None; given.state.len()],
+        ..Effects::default()
+    };
+    let bindings = compiled.program.variables.iter().map(|_| None).collect();
+    let mut machine = Machine { compiled, circuit, joint, bindings, unopened: Vec::new(), given, effects };
+    let carried = machine.run_plan(&plan, inherited, bequeathed, &frame, arguments).await?;
+    Ok(Effects { carried, ..machine.effects })
+}
+
+/// The variables that a stage gets from earlier ones.
+pub fn carried_into(compiled: &Compiled, stage: usize) -> &[Var] {
+    stage.checked_sub(1).and_then(|earlier| compiled.carried.get(earlier)).map_or(&[], Vec::as_slice)
+}
+
+struct Machine<'a, J> {
+    compiled: &'a Compiled,
+    circuit: &'a mut Circuit,
+    joint: &'a mut J,
+    /// For each variable, while it is alive.
+    bindings: Vec<Option<Binding>>,
+    /// Declassified, but still in shares. They are opened together, once any of them is read.
+    unopened: Vec<Var>,
+    given: Given<'a>,
+    effects: Effects,
+}
+
+struct Binding {
+    data: Data,
+    /// Of the frame in whose lanes it lies.
+    depth: usize,
+    /// Its copy in the inner frame that read it last.
+    lifted: Option<(Arc<Frame>, Data)>,
+}
+
+/// A body, and the plan for running it.
+#[derive(Clone, Copy)]
+struct Body<'a>(&'a Block, &'a Plan<'a>);
+
+impl<J: Joint> Machine<'_, J> {
+    fn run_body<'a>(
+        &'a mut self,
+        Body(block, plan): Body<'a>,
+        frame: &'a Arc<Frame>,
+        arguments: Vec<Data>,
+    ) -> BoxFuture<'a, Result<Vec<Data>, Error>> {
+        Box::pin(self.run_plan(plan, &block.parameters, &block.yields, frame, arguments))
+    }
+
+    async fn run_plan(
+        &mut self,
+        plan: &Plan<'_>,
+        parameters: &[Var],
+        yields: &[Var],
+        frame: &Arc<Frame>,
+        arguments: Vec<Data>,
+    ) -> Result<Vec<Data>, Error> {
+        self.define(parameters, arguments, frame);
+        self.forget(&plan.unused);
+        for step in &plan.steps {
+            self.open_if_any(&step.reads).await;
+            let home = self.home(step, frame).clone();
+            let results = self.execute(step, &home).await?;
+            self.define(&step.statement.results, results, &home);
+            self.forget(&step.dying);
+            self.circuit.relieve(self.joint).await;
+        }
+        self.open_if_any(yields).await;
+        let results = self.read_all(yields, frame);
+        self.forget(&plan.own_yields);
+        results
+    }
+
+    /// What does not depend on a body's row is computed around the body, where there are fewer lanes.
+    fn home<'f>(&self, step: &Step, frame: &'f Arc<Frame>) -> &'f Arc<Frame> {
+        let depths =
+            step.reads.iter().flat_map(|var| &self.bindings[var.index()]).map(|binding| binding.depth);
+        if step.movable { frame.narrowest(depths.max().unwrap_or(0)) } else { frame }
+    }
+
+    async fn execute(&mut self, step: &Step<'_>, frame: &Arc<Frame>) -> Result<Vec<Data>, Error> {
+        let Statement { results, op, .. } = step.statement;
+        match op {
+            Op::Map { lists, body } => self.map(lists, Body(body, &step.body), frame).await,
+            Op::Reduce { lists, body } => self.reduce(lists, Body(body, &step.body), frame).await,
+            Op::Scan { lists, body } => self.scan(lists, Body(body, &step.body), frame).await,
+            Op::Loop { lists, initial, body } => {
+                self.repeat(lists, initial, Body(body, &step.body), frame).await
+            }
+            Op::Sort { keys, lists } => self.sort(keys, lists, frame).await,
+            Op::Group { keys, lists } => self.group(keys, lists, frame),
+            Op::Input { input, .. } => Ok(std::mem::take(&mut self.given.inputs[*input])),
+            Op::Keep { .. } | Op::Output { .. } | Op::Abort { .. } => {
+                self.effect(op, frame).map(|()| Vec::new())
+            }
+            _ => Ok(vec![self.single(op, results[0], frame)?]),
+        }
+    }
+
+    /// An operation with one result and no body.
+    fn single(&mut self, op: &Op, result: Var, frame: &Arc<Frame>) -> Result<Data, Error> {
+        let ty = self.compiled.program[result].ty;
+        let of_auctions = |word: &dyn Fn(&Auction) -> u64| {
+            Column::clear(ty.scalar, self.given.auctions.iter().map(|auction| word(auction)).collect())
+        };
+        let column = match op {
+            Op::List(items) => return self.list(items, ty, frame),
+            Op::Range(count) => return self.range(*count, frame),
+            Op::Length(list) => return self.length(*list, frame),
+            Op::Index { list, index } => return self.index(*list, *index, frame),
+            Op::Flatten(list) => return self.flatten(*list, frame),
+            Op::Annotate { value, .. } | Op::Endorse { value, .. } => return self.read(*value, frame),
+            Op::Constant(word) => Column::uniform(ty.scalar, frame.lanes, *word),
+            Op::Auction => of_auctions(&|auction| auction.number.into()),
+            Op::Parameter(word) => of_auctions(&|auction| {
+                auction.parameters.get(*word).map_or(0, |word| word & ty.scalar.mask())
+            }),
+            Op::Recall(state) => self.given.state[*state].clone(),
+            Op::Random => {
+                let wires = self.circuit.random(frame.lanes, ty.scalar.bits() as usize, self.joint);
+                Column::from_wires(ty.scalar, frame.lanes, wires)
+            }
+            Op::Declassify { value, when, .. } => self.declassify(*value, *when, result, frame)?,
+            _ => {
+                let operands = self.columns(&op.operands(), frame)?;
+                scalars::apply(self.circuit, op, ty.scalar, &operands)?
+            }
+        };
+        Ok(column.into())
+    }
+
+    fn effect(&mut self, op: &Op, frame: &Arc<Frame>) -> Result<(), Error> {
+        match op {
+            Op::Keep { state, value } => self.effects.state[*state] = Some(self.read(*value, frame)?.column),
+            Op::Output { output, to, when, values, .. } => {
+                let [to, when] = [to, when].map(|var| var.map(|var| self.read(var, frame)).transpose());
+                let values = self.read_all(values, frame)?;
+                self.effects.deliveries.push(Delivery { output: *output, to: to?, when: when?, values });
+            }
+            Op::Abort { guilty, when } => {
+                let (named, holds) = (self.read(*guilty, frame)?.column, self.condition(*when, frame)?);
+                let (named, holds) = (named.words()?, holds.words()?);
+                for (lane, guilty) in self.effects.guilty.iter_mut().enumerate() {
+                    *guilty = guilty.or((holds[lane] != 0).then(|| Party::from_word(named[lane])));
+                }
+            }
+            _ => unreachable!("only these three have no result"),
+        }
+        Ok(())
+    }
+
+    /// The lanes where `when` does not hold are zeroed while they are still in shares.
+    fn declassify(
+        &mut self,
+        value: Var,
+        when: Option<Var>,
+        result: Var,
+        frame: &Arc<Frame>,
+    ) -> Result<Column, Error> {
+        let (value, when) = (self.read(value, frame)?.column, self.condition(when, frame)?);
+        let zero = Column::uniform(value.scalar, frame.lanes, 0);
+        let released = scalars::select(self.circuit, &when, &value, &zero)?;
+        if released.is_shared() && self.compiled.mechanism(result).is_clear() {
+            self.unopened.push(result);
+        }
+        Ok(released)
+    }
+
+    fn condition(&mut self, when: Option<Var>, frame: &Arc<Frame>) -> Result<Column, Error> {
+        match when {
+            Some(when) => Ok(self.read(when, frame)?.column),
+            None => Ok(Column::uniform(Scalar::Bool, frame.lanes, 1)),
+        }
+    }
+
+    /// The only place where the machine reveals anything.
+    async fn open_if_any(&mut self, wanted: &[Var]) {
+        if !self.unopened.iter().any(|var| wanted.contains(var)) {
+            return;
+        }
+        let vars = std::mem::take(&mut self.unopened);
+        let secrets = vars.iter().flat_map(|var| &self.bindings[var.index()]);
+        let wires: Number = secrets.flat_map(|binding| binding.data.column.wires(self.circuit)).collect();
+        let mut opened = self.circuit.open(&wires, self.joint).await.into_iter();
+        for var in vars {
+            let Some(Binding { data: Data { column, .. }, .. }) = &mut self.bindings[var.index()] else {
+                continue;
+            };
+            let wires: Number = opened.by_ref().take(column.scalar.bits() as usize).collect();
+            *column = Column::clear(column.scalar, bulkhead_circuit::public_values(&wires, column.lanes));
+        }
+    }
+
+    fn define(&mut self, vars: &[Var], values: Vec<Data>, frame: &Frame) {
+        for (&var, mut data) in vars.iter().zip(values) {
+            debug_assert_eq!(data.lanes(), frame.lanes);
+            if self.compiled.options.naive && !self.compiled.mechanism(var).is_clear() {
+                data.column = data.column.concealed(self.circuit);
+            }
+            self.bindings[var.index()] = Some(Binding { data, depth: frame.depth, lifted: None });
+        }
+    }
+
+    fn forget(&mut self, vars: &[Var]) {
+        vars.iter().for_each(|var| self.bindings[var.index()] = None);
+        self.unopened.retain(|var| !vars.contains(var));
+    }
+
+    /// A variable in the lanes of the frame that defined it, and that frame's depth.
+    fn at_home(&self, var: Var) -> Result<(Data, usize), Error> {
+        let binding = self.bindings[var.index()].as_ref().ok_or(UNDEFINED)?;
+        Ok((binding.data.clone(), binding.depth))
+    }
+
+    /// A variable in the lanes of `frame`.
+    fn read(&mut self, var: Var, frame: &Arc<Frame>) -> Result<Data, Error> {
+        let binding = self.bindings[var.index()].as_mut().ok_or(UNDEFINED)?;
+        if let Some(word) = binding.data.column.as_uniform().filter(|_| binding.data.nesting.is_empty()) {
+            return Ok(Column::uniform(binding.data.column.scalar, frame.lanes, word).into());
+        }
+        if let Some((_, lifted)) = binding.lifted.as_ref().filter(|(reader, _)| Arc::ptr_eq(reader, frame)) {
+            return Ok(lifted.clone());
+        }
+        let Some(route) = frame.route_from(binding.depth) else { return Ok(binding.data.clone()) };
+        let lifted = binding.data.take(self.circuit, route)?;
+        binding.lifted = Some((frame.clone(), lifted.clone()));
+        Ok(lifted)
+    }
+
+    fn read_all(&mut self, vars: &[Var], frame: &Arc<Frame>) -> Result<Vec<Data>, Error> {
+        vars.iter().map(|&var| self.read(var, frame)).collect()
+    }
+
+    /// The scalars of these variables, whatever lists they are in.
+    fn columns(&mut self, vars: &[Var], frame: &Arc<Frame>) -> Result<Vec<Column>, Error> {
+        vars.iter().map(|&var| Ok(self.read(var, frame)?.column)).collect()
+    }
+}
+
+const UNDEFINED: Error = Error::Invalid("a variable is used outside its scope");

@@ -1,0 +1,60 @@
+//! When each variable is read for the last time.
+//!
+//! Letting go of a variable then does two things: its memory is freed, and gates that only it held die
+//! before they cost anything.
+
+use bulkhead_language::ir::{Op, Statement, Var};
+use std::collections::BTreeSet;
+
+#[derive(Default)]
+pub struct Plan<'a> {
+    pub steps: Vec<Step<'a>>,
+    /// The block's parameters that nothing reads.
+    pub unused: Vec<Var>,
+    /// The yields that the block defines itself.
+    pub own_yields: Vec<Var>,
+}
+
+pub struct Step<'a> {
+    pub statement: &'a Statement,
+    /// Its operands, and what its body uses from around it.
+    pub reads: Vec<Var>,
+    /// The variables of this block that nothing reads afterwards.
+    pub dying: Vec<Var>,
+    /// Whether it may run in other lanes than its block's: it draws and reveals nothing.
+    pub movable: bool,
+    pub body: Plan<'a>,
+}
+
+impl<'a> Plan<'a> {
+    /// Also returns what the block uses from around it.
+    pub fn new(parameters: &[Var], statements: &'a [Statement], yields: &[Var]) -> (Self, BTreeSet<Var>) {
+        let results = statements.iter().flat_map(|statement| &statement.results);
+        let own: BTreeSet<Var> = parameters.iter().chain(results).copied().collect();
+        let mut live: BTreeSet<Var> = yields.iter().copied().collect();
+        let own_yields = live.intersection(&own).copied().collect();
+
+        let mut steps: Vec<_> =
+            statements.iter().rev().map(|statement| Step::new(statement, &own, &mut live)).collect();
+        steps.reverse();
+        let unused = parameters.iter().copied().filter(|parameter| !live.remove(parameter)).collect();
+        (Self { steps, unused, own_yields }, live)
+    }
+}
+
+impl<'a> Step<'a> {
+    /// Turns what is `live` after the statement into what is live before it.
+    fn new(statement: &'a Statement, own: &BTreeSet<Var>, live: &mut BTreeSet<Var>) -> Self {
+        let body =
+            statement.op.body().map(|body| Plan::new(&body.parameters, &body.statements, &body.yields));
+        let (body, mut reads) = body.unwrap_or_default();
+        reads.extend(statement.op.operands());
+
+        let mut dying: Vec<_> =
+            statement.results.iter().copied().filter(|result| !live.remove(result)).collect();
+        dying.extend(reads.iter().filter(|&&var| live.insert(var) && own.contains(&var)));
+        let movable = !matches!(statement.op, Op::Random | Op::Declassify { .. })
+            && body.steps.iter().all(|step| step.movable);
+        Self { statement, reads: reads.into_iter().collect(), dying, movable, body }
+    }
+}

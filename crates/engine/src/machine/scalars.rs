@@ -1,0 +1,121 @@
+//! Operations on scalars: on words if every operand is clear, and as gates if any is shared.
+
+use crate::{Error, column::Column};
+use bulkhead_circuit::{Circuit, Number, Wire, resize};
+use bulkhead_language::{
+    ir::Op,
+    scalar::{Binary, Scalar},
+};
+
+/// `operands` are in the order of [`Op::operands`], and `scalar` is the result's type.
+pub fn apply(circuit: &mut Circuit, op: &Op, scalar: Scalar, operands: &[Column]) -> Result<Column, Error> {
+    match (op, operands) {
+        (Op::Select { .. }, [condition, then, otherwise]) => select(circuit, condition, then, otherwise),
+        _ if operands.iter().any(Column::is_shared) => {
+            Ok(Column::from_wires(scalar, operands[0].lanes, in_shares(circuit, op, scalar, operands)?))
+        }
+        _ => in_the_clear(op, scalar, operands),
+    }
+}
+
+pub fn select(
+    circuit: &mut Circuit,
+    condition: &Column,
+    then: &Column,
+    otherwise: &Column,
+) -> Result<Column, Error> {
+    if let Some(holds) = condition.as_uniform() {
+        return Ok(if holds != 0 { then } else { otherwise }.clone());
+    }
+    let operands = [condition, then, otherwise];
+    if !operands.iter().any(|operand| operand.is_shared()) {
+        return lane_by_lane(then.scalar, operands, |[holds, yes, no]| if holds != 0 { yes } else { no });
+    }
+    let [holds, yes, no] = operands.map(|operand| operand.wires(circuit));
+    Ok(Column::from_wires(then.scalar, then.lanes, circuit.select(&holds[0], &yes, &no)))
+}
+
+const NOT_SCALAR: Error = Error::Invalid("an operation has the wrong operands");
+
+fn in_the_clear(op: &Op, scalar: Scalar, operands: &[Column]) -> Result<Column, Error> {
+    match (op, operands) {
+        (Op::Not(_), [x]) => lane_by_lane(scalar, [x], |[x]| x ^ scalar.mask()),
+        (Op::Cast(_), [x]) => lane_by_lane(scalar, [x], |[word]| x.scalar.cast(word, scalar)),
+        (Op::Equal(..), [x, y]) => lane_by_lane(scalar, [x, y], |[x, y]| (x == y).into()),
+        (Op::Binary(Binary::And, ..), [x, y]) => lane_by_lane(scalar, [x, y], |[x, y]| x & y),
+        (Op::Binary(Binary::Or, ..), [x, y]) => lane_by_lane(scalar, [x, y], |[x, y]| x | y),
+        (Op::Binary(Binary::Xor, ..), [x, y]) => lane_by_lane(scalar, [x, y], |[x, y]| x ^ y),
+        (Op::Binary(binary, ..), [x, y]) => lane_by_lane(scalar, [x, y], |[x, y]| binary.apply(scalar, x, y)),
+        (Op::Less(_), [first, ..]) => {
+            let tie = Column::uniform(scalar, first.lanes, 0);
+            operands.as_chunks().0.iter().rev().try_fold(tie, |tie, [left, right]| {
+                let less = |x, y| left.scalar.rank(x) < left.scalar.rank(y);
+                lane_by_lane(
+                    scalar,
+                    [left, right, &tie],
+                    |[x, y, tie]| if x == y { tie } else { less(x, y).into() },
+                )
+            })
+        }
+        _ => Err(NOT_SCALAR),
+    }
+}
+
+fn lane_by_lane<const N: usize>(
+    scalar: Scalar,
+    operands: [&Column; N],
+    compute: impl Fn([u64; N]) -> u64,
+) -> Result<Column, Error> {
+    let (lanes, uniform) = (operands[0].lanes, operands.map(Column::as_uniform));
+    if uniform.iter().all(Option::is_some) {
+        return Ok(Column::uniform(scalar, lanes, compute(uniform.map(Option::unwrap_or_default))));
+    }
+    let varying = |operand: &&'_ Column| operand.as_uniform().is_none();
+    let words = operands.map(|operand| Some(operand).filter(varying).map(Column::words).transpose());
+    let mut slices = [&[][..]; N];
+    for (slice, words) in slices.iter_mut().zip(&words) {
+        *slice = words.as_ref().map_err(Error::clone)?.as_deref().unwrap_or_default();
+    }
+    let row =
+        |lane: usize| std::array::from_fn(|index| uniform[index].unwrap_or_else(|| slices[index][lane]));
+    Ok(Column::clear(scalar, (0..lanes).map(|lane| compute(row(lane))).collect()))
+}
+
+fn in_shares(circuit: &mut Circuit, op: &Op, scalar: Scalar, operands: &[Column]) -> Result<Number, Error> {
+    if let Op::Less(_) = op {
+        let mut side = |first: usize| -> Number {
+            operands.iter().skip(first).step_by(2).rev().flat_map(|operand| operand.ranks(circuit)).collect()
+        };
+        let (left, right) = (side(0), side(1));
+        return Ok(vec![circuit.less(&left, &right, &Wire::ZERO)]);
+    }
+    let numbers: Vec<_> = operands.iter().map(|operand| operand.wires(circuit)).collect();
+    Ok(match (op, &numbers[..]) {
+        (Op::Not(_), [x]) => x.iter().map(|wire| !wire).collect(),
+        (Op::Cast(_), [x]) => resize(x, scalar.bits() as usize, operands[0].scalar.is_signed()),
+        (Op::Equal(..), [x, y]) => vec![circuit.equal(x, y)],
+        (Op::Binary(binary, ..), [x, y]) => arithmetic(circuit, *binary, x, y, scalar.is_signed()),
+        _ => return Err(NOT_SCALAR),
+    })
+}
+
+fn arithmetic(circuit: &mut Circuit, binary: Binary, x: &[Wire], y: &[Wire], signed: bool) -> Number {
+    match binary {
+        Binary::Add => circuit.add(x, y),
+        Binary::Subtract => circuit.subtract(x, y),
+        Binary::Multiply => circuit.multiply(x, y),
+        Binary::SaturatingAdd => circuit.saturating_add(x, y, signed),
+        Binary::SaturatingSubtract => circuit.saturating_subtract(x, y, signed),
+        Binary::SaturatingMultiply => circuit.saturating_multiply(x, y, signed),
+        Binary::Divide => {
+            let ((quotient, _), defined) = (circuit.divide(x, y, signed), circuit.any(y));
+            circuit.keep(&defined, &quotient)
+        }
+        Binary::Remainder => circuit.divide(x, y, signed).1,
+        Binary::And => circuit.bitwise(x, y, Circuit::and),
+        Binary::Or => circuit.bitwise(x, y, Circuit::or),
+        Binary::Xor => circuit.bitwise(x, y, Circuit::xor),
+        Binary::ShiftLeft => circuit.shift_left(x, y),
+        Binary::ShiftRight => circuit.shift_right(x, y, signed),
+    }
+}

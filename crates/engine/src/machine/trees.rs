@@ -1,0 +1,91 @@
+//! Reductions and scans, as trees whose every level is one run of the body for all the lists of a batch.
+
+use super::{Body, Machine, frame::Frame};
+use crate::{
+    Error,
+    column::Column,
+    data::Data,
+    segments::{Pairing, Segments},
+};
+use bulkhead_circuit::Route;
+use bulkhead_language::ir::Var;
+use bulkhead_sharing::Joint;
+use std::sync::Arc;
+
+impl<J: Joint> Machine<'_, J> {
+    /// A list of n rows takes exactly n - 1 lanes of the body, however uneven the lists are.
+    pub(super) async fn reduce(
+        &mut self,
+        lists: &[Var],
+        body: Body<'_>,
+        frame: &Arc<Frame>,
+    ) -> Result<Vec<Data>, Error> {
+        let (mut segments, rows) = self.table(lists, frame)?;
+        let mut rows: Vec<_> = rows.into_iter().map(|rows| rows.column).collect();
+        while segments.longest() > 1 {
+            let Pairing { next, heads, paired, tails } = segments.pair_up();
+            segments = Arc::new(next);
+            let later = self.take_columns(&rows, &tails);
+            rows = self.take_columns(&rows, &heads);
+            let earlier = self.take_columns(&rows, &paired);
+            let combined =
+                self.combine(body, &pair_frame(frame, &segments, &paired), &earlier, &later).await?;
+            self.replace_columns(&mut rows, &paired, &earlier, &combined);
+        }
+        let occupied = segments.occupied();
+        Ok(rows.iter().map(|rows| rows.place(self.circuit, &occupied).into()).collect())
+    }
+
+    /// Brent and Kung's scan: totals of ever longer blocks on the way up, and the places between on the way
+    /// down. A list of n rows takes under 2n lanes of the body.
+    pub(super) async fn scan(
+        &mut self,
+        lists: &[Var],
+        body: Body<'_>,
+        frame: &Arc<Frame>,
+    ) -> Result<Vec<Data>, Error> {
+        let (segments, rows) = self.table(lists, frame)?;
+        let mut rows: Vec<_> = rows.into_iter().map(|rows| rows.column).collect();
+        let strides = (0..segments.longest().max(1).ilog2()).map(|level| 1u32 << level);
+        let up = strides.clone().map(|stride| (stride, 2 * stride - 1));
+        let steps: Vec<_> = up.chain(strides.rev().map(|stride| (stride, 3 * stride - 1))).collect();
+        for (stride, first) in steps {
+            let targets =
+                segments.rows_where(|place, _| place >= first && (place - first) & (2 * stride - 1) == 0);
+            let sources =
+                Route::new(segments.rows(), targets.indices().iter().map(|row| row - stride).collect());
+            let (earlier, later) = (self.take_columns(&rows, &sources), self.take_columns(&rows, &targets));
+            let combined =
+                self.combine(body, &pair_frame(frame, &segments, &targets), &earlier, &later).await?;
+            self.replace_columns(&mut rows, &targets, &later, &combined);
+        }
+        Ok(rows.into_iter().map(|rows| Data::from(rows).nested(&segments)).collect())
+    }
+
+    async fn combine(
+        &mut self,
+        body: Body<'_>,
+        frame: &Arc<Frame>,
+        earlier: &[Column],
+        later: &[Column],
+    ) -> Result<Vec<Column>, Error> {
+        let arguments = earlier.iter().chain(later).cloned().map(Data::from).collect();
+        Ok(self.run_body(body, frame, arguments).await?.into_iter().map(|data| data.column).collect())
+    }
+
+    fn take_columns(&mut self, columns: &[Column], route: &Route) -> Vec<Column> {
+        columns.iter().map(|column| column.take(self.circuit, route)).collect()
+    }
+
+    fn replace_columns(&mut self, columns: &mut [Column], route: &Route, old: &[Column], new: &[Column]) {
+        for ((column, old), new) in columns.iter_mut().zip(old).zip(new) {
+            *column = column.replace(self.circuit, route, old, new);
+        }
+    }
+}
+
+/// A frame with a lane for each of some rows.
+fn pair_frame(frame: &Arc<Frame>, segments: &Arc<Segments>, rows: &Route) -> Arc<Frame> {
+    let (segments, rows) = (segments.clone(), rows.clone());
+    frame.inner(rows.lanes(), move || segments.owners().then(&rows))
+}

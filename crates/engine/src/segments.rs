@@ -1,0 +1,115 @@
+//! The public shape of a list in every lane.
+
+use bulkhead_circuit::Route;
+use std::{ops::Range, sync::OnceLock};
+
+/// Cuts rows into one run for each lane.
+pub struct Segments {
+    /// Where each run starts, and then where the last ends.
+    offsets: Vec<u32>,
+    owners: OnceLock<Route>,
+}
+
+/// One level of a tournament in every segment: neighbours meet, and an odd row out gets a bye.
+pub struct Pairing {
+    /// The shape of the next level.
+    pub next: Segments,
+    /// From this level to the next: the earlier row of each pair, and the byes.
+    pub heads: Route,
+    /// From the next level to the pairs.
+    pub paired: Route,
+    /// From this level to the pairs: the later row of each.
+    pub tails: Route,
+}
+
+impl Segments {
+    pub fn new(lengths: impl IntoIterator<Item = u32>) -> Self {
+        let (mut offsets, mut end) = (vec![0], 0);
+        offsets.extend(lengths.into_iter().map(|length| {
+            end += length;
+            end
+        }));
+        Self::from_offsets(offsets)
+    }
+
+    pub fn from_offsets(offsets: Vec<u32>) -> Self {
+        Self { offsets, owners: OnceLock::new() }
+    }
+
+    pub fn lanes(&self) -> usize {
+        self.offsets.len() - 1
+    }
+
+    pub fn rows(&self) -> usize {
+        self.offsets[self.lanes()] as usize
+    }
+
+    pub fn offsets(&self) -> &[u32] {
+        &self.offsets
+    }
+
+    pub fn run(&self, lane: usize) -> Range<u32> {
+        self.offsets[lane]..self.offsets[lane + 1]
+    }
+
+    pub fn runs(&self) -> impl ExactSizeIterator<Item = Range<u32>> + Clone {
+        self.offsets.array_windows().map(|&[start, end]| start..end)
+    }
+
+    pub fn lengths(&self) -> impl ExactSizeIterator<Item = u32> + Clone {
+        self.runs().map(|run| run.end - run.start)
+    }
+
+    pub fn longest(&self) -> u32 {
+        self.lengths().max().unwrap_or(0)
+    }
+
+    /// From the lanes to the rows: each row's lane.
+    pub fn owners(&self) -> &Route {
+        self.owners.get_or_init(|| {
+            let mut owners = Vec::with_capacity(self.rows());
+            (0..).zip(self.runs()).for_each(|(lane, run)| owners.resize(run.end as usize, lane));
+            Route::new(self.lanes(), owners)
+        })
+    }
+
+    /// From the lanes to those that have a row.
+    pub fn occupied(&self) -> Route {
+        Route::keeping(self.lengths().map(|length| length > 0))
+    }
+
+    /// The runs of the lanes that a route takes, and the route of their rows.
+    pub fn take(&self, route: &Route) -> (Segments, Route) {
+        let runs = route.indices().iter().map(|&lane| self.run(lane as usize));
+        let taken = Self::new(runs.clone().map(|run| run.end - run.start));
+        let mut rows = Vec::with_capacity(taken.rows());
+        runs.for_each(|run| rows.extend(run));
+        (taken, Route::new(self.rows(), rows))
+    }
+
+    /// The rows of each segment whose places in it pass a test, which also gets the segment's length.
+    pub fn rows_where(&self, test: impl Fn(u32, u32) -> bool) -> Route {
+        let (mut rows, mut kept) = (vec![0; self.rows()], 0);
+        for run in self.runs() {
+            for place in 0..run.end - run.start {
+                rows[kept] = run.start + place;
+                kept += usize::from(test(place, run.end - run.start));
+            }
+        }
+        rows.truncate(kept);
+        Route::new(self.rows(), rows)
+    }
+
+    pub fn pair_up(&self) -> Pairing {
+        let next = Self::new(self.lengths().map(|length| length.div_ceil(2)));
+        let pairs = self.rows() - next.rows();
+        let (mut heads, mut paired) = (Vec::with_capacity(next.rows()), Vec::with_capacity(pairs));
+        for (run, next) in self.runs().zip(next.runs()) {
+            heads.extend((0..next.end - next.start).map(|place| run.start + 2 * place));
+            paired.extend(next.start..next.start + (run.end - run.start) / 2);
+        }
+        let tails = paired.iter().map(|&pair| heads[pair as usize] + 1).collect();
+        let [heads, tails] = [heads, tails].map(|rows| Route::new(self.rows(), rows));
+        Pairing { heads, paired: Route::new(next.rows(), paired), tails, next }
+    }
+}
