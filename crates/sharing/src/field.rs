@@ -31,6 +31,17 @@ impl Small {
     pub fn lagrange(self, one: Self, zeros: impl Iterator<Item = Self>) -> Self {
         zeros.fold(Self::ONE, |product, zero| product * (self + zero) * (one + zero).inverse())
     }
+
+    /// What to multiply a polynomial's values at `points` by, to get its value at `self`.
+    pub fn weights(self, points: impl Iterator<Item = Self> + Clone) -> impl Iterator<Item = Self> {
+        points.clone().map(move |one| self.lagrange(one, points.clone().filter(|&point| point != one)))
+    }
+}
+
+/// Every choice of `count` among a committee's worth of items, each in order. Earlier items are used first.
+pub(crate) fn subsets<T: Copy>(items: &[T], count: usize) -> impl Iterator<Item = Vec<T>> {
+    let choices = (0..1u32 << items.len()).filter(move |choice| choice.count_ones() as usize == count);
+    choices.map(|choice| (0..items.len()).filter(|place| choice >> place & 1 == 1).map(|place| items[place]).collect())
 }
 
 impl Add for Small {

@@ -1,6 +1,8 @@
-//! What a pseudorandom value is for. A value masks one thing only, so each use has a label of its own.
+//! What a pseudorandom value is for. A value masks one thing only, so each use has a label of its own: if
+//! one honest operator used a mask twice, t cheaters could read the difference of the two secrets.
 
-use bulkhead_primitives::{AuctionId, DeploymentId, Digest, Party, Window};
+use crate::BlockName;
+use bulkhead_primitives::{AuctionId, DeploymentId, Digest, OperatorId, Party, Shard, Window};
 use serde::Serialize;
 
 /// Names a key derived from a seed. The derivation adds the genesis, the epoch and the seed's holders.
@@ -8,6 +10,9 @@ use serde::Serialize;
 pub(crate) enum Label {
     PadKey { deployment: DeploymentId, party: Party },
     Carry { written_in: Window },
+    Random { shard: Shard, stream: u8 },
+    Triples { block: BlockName },
+    ProofMasks { block: BlockName, prover: OperatorId },
 }
 
 /// Names one stream under a party's pad keys.
@@ -24,5 +29,27 @@ impl PadLabel<'_> {
         let mut start = [0; 16];
         start[4..].copy_from_slice(&Digest::of("pad stream", self).0[..12]);
         u128::from_le_bytes(start)
+    }
+}
+
+/// Names one stream under a block's keys.
+#[derive(Clone, Copy)]
+pub(crate) enum Part {
+    /// The factors of the triples.
+    A,
+    B,
+    /// What hides their product.
+    R,
+    /// The coefficients of the sharing of zero.
+    U,
+    V,
+}
+
+impl Part {
+    pub const ALL: [Self; 5] = [Self::A, Self::B, Self::R, Self::U, Self::V];
+
+    #[inline(always)]
+    pub fn start(self) -> u128 {
+        (self as u128) << 64
     }
 }

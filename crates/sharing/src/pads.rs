@@ -23,7 +23,17 @@ pub struct HeldPadKeys(Vec<Key>);
 
 /// All of a party's pad keys, for one deployment and epoch.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "Vec<Key>")]
 pub struct PadKeys(Vec<Key>);
+
+impl TryFrom<Vec<Key>> for PadKeys {
+    type Error = &'static str;
+
+    fn try_from(keys: Vec<Key>) -> Result<Self, Self::Error> {
+        let whole = [Committee::Four, Committee::Seven].map(|committee| Holders::all(committee).count());
+        whole.contains(&keys.len()).then_some(Self(keys)).ok_or("there must be one pad key for each seed")
+    }
+}
 
 /// An operator's shares of one party's pads. Making one takes microseconds, so keep it for the epoch.
 pub struct PadShares(Streams);
@@ -80,7 +90,7 @@ impl PadKeys {
     }
 
     fn apply(&self, label: &PadLabel, bytes: &mut [u8]) {
-        Streams::new(self.0.iter().map(|key| (key, Small::ONE))).add_to(label.start(), [bytes]);
+        Streams::new(&self.0, self.0.iter().map(|_| Small::ONE)).add_to(label.start(), [bytes]);
     }
 }
 

@@ -1,30 +1,87 @@
-use crate::field::Small;
-use aes::{
-    Aes128Enc,
-    cipher::{BlockCipherEncrypt, KeyInit},
+//! Pseudorandom lines under many keys, and the weighted sums of them that are shares.
+
+use crate::{
+    GROUP_WORDS,
+    field::Small,
+    kernel::{Ciphers, vectorised},
+    lines::{Line, Trio, transpose},
 };
 use serde::{Deserialize, Serialize};
 use zeroize::ZeroizeOnDrop;
 
+/// A bidder has a key for every seed.
+const MAX_KEYS: usize = 21;
+
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize, ZeroizeOnDrop)]
-pub(crate) struct Key(#[serde(with = "bulkhead_primitives::codec::array")] pub [u8; 16]);
+pub struct Key(#[serde(with = "bulkhead_primitives::codec::array")] pub(crate) [u8; 16]);
 
-pub(crate) struct Streams(Vec<(Aes128Enc, Small)>);
+/// One group of pseudorandom bits from each key.
+#[repr(align(64))]
+pub(crate) struct Draw(pub [[Line; 3]; MAX_KEYS]);
 
-impl Streams {
-    pub fn new<'a>(keys: impl Iterator<Item = (&'a Key, Small)>) -> Self {
-        Self(keys.map(|(key, weight)| (Aes128Enc::new(&key.0.into()), weight)).collect())
+impl Draw {
+    pub const EMPTY: Self = Self([[Line::ZERO; 3]; MAX_KEYS]);
+}
+
+/// A constant of GF(8) for each key, kept as the keys that add to each plane.
+pub(crate) struct Weights([Vec<usize>; 3]);
+
+impl Weights {
+    pub fn new(weights: impl Iterator<Item = Small> + Clone) -> Self {
+        let keys = |plane| weights.clone().enumerate().filter(move |(_, weight)| weight.bit(plane));
+        Self(std::array::from_fn(|plane| keys(plane).map(|(key, _)| key).collect()))
     }
 
-    pub fn add_to<const PLANES: usize>(&self, start: u128, mut planes: [&mut [u8]; PLANES]) {
-        for (cipher, weight) in &self.0 {
-            for (_, plane) in planes.iter_mut().enumerate().filter(|(plane, _)| weight.bit(*plane)) {
-                for (bytes, counter) in plane.chunks_mut(16).zip(start..) {
-                    let mut block = counter.to_le_bytes().into();
-                    cipher.encrypt_block(&mut block);
-                    bytes.iter_mut().zip(block).for_each(|(byte, pad)| *byte ^= pad);
-                }
-            }
+    #[inline(always)]
+    fn plane(&self, plane: usize, draw: &Draw) -> [Line; 3] {
+        let mut sum = [Line::ZERO; 3];
+        for &key in &self.0[plane] {
+            let lines = &draw.0[key];
+            sum = [sum[0] ^ lines[0], sum[1] ^ lines[1], sum[2] ^ lines[2]];
         }
+        sum
+    }
+
+    /// The sum of each key's bits times its weight.
+    #[inline(always)]
+    pub fn apply(&self, draw: &Draw) -> Trio {
+        bytemuck::cast(transpose([self.plane(0, draw), self.plane(1, draw), self.plane(2, draw)]))
+    }
+}
+
+/// Streams of pseudorandom bits, one under each key, with the weights that make them one stream of shares.
+pub(crate) struct Streams {
+    ciphers: Ciphers,
+    pub weights: Weights,
+}
+
+impl Streams {
+    pub fn new(keys: &[Key], weights: impl Iterator<Item = Small> + Clone) -> Self {
+        Self { ciphers: Ciphers::new(keys), weights: Weights::new(weights) }
+    }
+
+    /// The given group of the streams that begin at the counter `start`.
+    #[inline(always)]
+    pub fn draw(&self, start: u128, group: usize, into: &mut Draw) {
+        self.ciphers.encrypt(start + Ciphers::STEP * group as u128, &mut into.0);
+    }
+
+    /// Adds the shares that begin at `start` to planes of equal length.
+    pub fn add_to<const PLANES: usize>(&self, start: u128, mut planes: [&mut [u8]; PLANES]) {
+        vectorised(
+            #[inline(always)]
+            || {
+                let mut draw = Draw::EMPTY;
+                for (group, offset) in (0..planes[0].len()).step_by(8 * GROUP_WORDS).enumerate() {
+                    self.draw(start, group, &mut draw);
+                    for (index, plane) in planes.iter_mut().enumerate() {
+                        let pad = self.weights.plane(index, &draw);
+                        for (byte, pad) in plane[offset..].iter_mut().zip(bytemuck::bytes_of(&pad)) {
+                            *byte ^= pad;
+                        }
+                    }
+                }
+            },
+        );
     }
 }

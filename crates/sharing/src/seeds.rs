@@ -6,11 +6,12 @@
 //! (Cramer, Damgård and Ishai, 2005). It takes no message.
 
 use crate::{
+    Shares,
     field::Small,
     label::Label,
     prf::{Key, Streams},
 };
-use bulkhead_primitives::{Committee, Digest, Epoch, OperatorId, codec};
+use bulkhead_primitives::{Committee, Digest, Epoch, OperatorId, Shard, codec};
 use rand_core::CryptoRng;
 use serde::{Deserialize, Serialize};
 use zeroize::{ZeroizeOnDrop, Zeroizing};
@@ -166,9 +167,35 @@ impl Seeds {
         self.iter().map(|(holders, seed)| seed.derive(&label, holders)).collect()
     }
 
+    /// Each of our seeds' polynomials at an operator's point.
+    pub(crate) fn weights(&self, at: OperatorId) -> impl Iterator<Item = Small> + Clone + use<> {
+        let weights: Vec<_> = self.iter().map(|(holders, _)| holders.weight(self.committee, at)).collect();
+        weights.into_iter()
+    }
+
     /// This operator's shares of the pseudorandom bits under a label.
     pub(crate) fn streams(&self, label: &Label) -> Streams {
-        let weights = self.iter().map(|(holders, _)| holders.weight(self.committee, self.operator));
-        Streams::new(self.derive(label).iter().zip(weights))
+        Streams::new(&self.derive(label), self.weights(self.operator))
+    }
+
+    /// The random values of the programs that run in one stream.
+    pub fn random_bits(&self, shard: Shard, stream: u8) -> RandomBits {
+        RandomBits { streams: self.streams(&Label::Random { shard, stream }), draws: 0 }
+    }
+}
+
+/// Shares of bits that no t operators can know or bias.
+pub struct RandomBits {
+    streams: Streams,
+    draws: u64,
+}
+
+impl RandomBits {
+    pub fn draw(&mut self, words: usize) -> Shares {
+        let mut shares = Shares::zero(words);
+        let planes = shares.planes.each_mut().map(|plane| bytemuck::cast_slice_mut(plane));
+        self.streams.add_to(u128::from(self.draws) << 64, planes);
+        self.draws += 1;
+        shares
     }
 }

@@ -1,0 +1,83 @@
+//! The kernels in plain Rust. They define what the others must compute.
+
+use super::LANES;
+use crate::{Large, lines::Line, prf::Key};
+use aes::{
+    Aes128Enc,
+    cipher::{Array, BlockCipherEncrypt, KeyInit},
+};
+use std::array::from_fn;
+
+#[inline(always)]
+pub fn vectorised<T>(work: impl FnOnce() -> T) -> T {
+    work()
+}
+
+pub fn expand(key: &Key) -> Aes128Enc {
+    Aes128Enc::new((&key.0).into())
+}
+
+pub fn encrypt(ciphers: &[Aes128Enc], counter: u128, out: &mut [[Line; 3]]) {
+    let counters: [[u8; 16]; 12] = from_fn(|index| (counter + index as u128).to_le_bytes());
+    for (cipher, lines) in ciphers.iter().zip(out) {
+        let blocks: &mut [[u8; 16]; 12] = bytemuck::cast_mut(lines);
+        *blocks = counters;
+        cipher.encrypt_blocks(Array::cast_slice_from_core_mut(blocks));
+    }
+}
+
+/// A carry-less product from ordinary ones: with every fifth bit taken, carries die in the gaps.
+fn carryless(a: u64, b: u64) -> u128 {
+    const FIFTHS: u128 = (u128::MAX >> 3) / 31 << 5 | 1;
+    let part = |word: u64, phase: usize| u128::from(word & (FIFTHS as u64) << phase);
+    (0..5).fold(0, |product, phase| {
+        let sum = (0..5).fold(0, |sum, left| sum ^ (part(a, left) * part(b, (5 + phase - left) % 5)));
+        product | sum & FIFTHS << phase
+    })
+}
+
+pub fn multiply(a: Large, b: Large) -> Large {
+    let ([a_low, a_high], [b_low, b_high]): ([u64; 2], [u64; 2]) = (bytemuck::cast(a), bytemuck::cast(b));
+    let (low, high) = (carryless(a_low, b_low), carryless(a_high, b_high));
+    let middle = carryless(a_low ^ a_high, b_low ^ b_high) ^ low ^ high;
+    let (low, high) = (low ^ middle << 64, high ^ middle >> 64);
+    // x¹²⁸ = x²³ + x²
+    let high = high ^ high >> 105 ^ high >> 126;
+    Large(low ^ high << 23 ^ high << 2)
+}
+
+pub fn dot(a: &[Large], b: &[Large]) -> Large {
+    a.iter().zip(b).map(|(&a, &b)| multiply(a, b)).sum()
+}
+
+pub fn add_scaled(sums: &mut [Large], terms: &[Large], scale: Large) {
+    sums.iter_mut().zip(terms).for_each(|(sum, &term)| *sum = *sum + multiply(term, scale));
+}
+
+pub fn multiply_each(values: &mut [Large], factors: &[Large]) {
+    values.iter_mut().zip(factors).for_each(|(value, &factor)| *value = multiply(*value, factor));
+}
+
+/// The images of a byte's low half, and of its high half.
+pub type Table = [[Large; 16]; 2];
+
+pub fn table(images: &[Large; 8]) -> Table {
+    from_fn(|half| {
+        let mut table = [Large::ZERO; 16];
+        for nibble in 1..16usize {
+            table[nibble] = table[nibble & (nibble - 1)] + images[4 * half + nibble.trailing_zeros() as usize];
+        }
+        table
+    })
+}
+
+pub fn apply(tables: &[Table], lines: &[Line], out: &mut [Large; LANES]) {
+    assert_eq!(tables.len(), lines.len());
+    *out = [Large::ZERO; LANES];
+    for ([low, high], line) in tables.iter().zip(lines) {
+        for (place, byte) in bytemuck::cast_ref::<_, [u8; LANES]>(line).iter().enumerate() {
+            let lane = &mut out[place % 16 * 4 + place / 16];
+            *lane = *lane + low[usize::from(byte & 15)] + high[usize::from(byte >> 4)];
+        }
+    }
+}
