@@ -62,13 +62,22 @@ impl Evidence {
     /// The operator who is guilty, if the evidence holds.
     pub fn check(&self, roster: &Roster) -> Option<OperatorId> {
         let holds = match &self.lie {
-            Lie::Opening { name, bytes, group, vectors } => self.check_opening(roster, name, *bytes, *group, vectors)?,
+            Lie::Opening { name, bytes, group, vectors } => {
+                self.check_opening(roster, name, *bytes, *group, vectors)?
+            }
             Lie::Proof { claim, answers } => self.check_proof(roster, claim, answers),
         };
         holds.then_some(self.accused)
     }
 
-    fn check_opening(&self, roster: &Roster, name: &VectorName, bytes: u32, group: u32, vectors: &[Shown]) -> Option<bool> {
+    fn check_opening(
+        &self,
+        roster: &Roster,
+        name: &VectorName,
+        bytes: u32,
+        group: u32,
+        vectors: &[Shown],
+    ) -> Option<bool> {
         let committee = roster.committee();
         if vectors.len() != committee.quorum() + 1 {
             return None;
@@ -109,7 +118,8 @@ impl Evidence {
             signed.verify(roster).then_some((signed, shares))
         };
         let lie = verified(accused)?;
-        let mut signed: Vec<_> = others.into_iter().filter(|other| other.2.len() == length).filter_map(verified).collect();
+        let mut signed: Vec<_> =
+            others.into_iter().filter(|other| other.2.len() == length).filter_map(verified).collect();
         let vectors = |signed: &[(Signed<Vector>, &'a [u8])]| -> Vec<_> {
             signed.iter().map(|(signed, shares)| (signed.signer, *shares)).collect()
         };
@@ -124,7 +134,8 @@ impl Evidence {
             excerpt: Excerpt::new(shares, part.clone()),
         };
         let vectors = signed.into_iter().chain([lie]).map(show).collect();
-        let evidence = Self { accused: accused.0, lie: Lie::Opening { name, bytes: length as u32, group, vectors } };
+        let evidence =
+            Self { accused: accused.0, lie: Lie::Opening { name, bytes: length as u32, group, vectors } };
         evidence.check(roster).map(|_| evidence)
     }
 
@@ -141,10 +152,9 @@ impl Evidence {
         let mut candidates = liars(roster, &claim.statement, &signed).filter(|(liar, _)| wanted(*liar));
         candidates.find_map(|(accused, witnesses)| {
             let needed = |answer: &&Signed<Answer>| {
-                answer.signer != claim.signer && (answer.signer == accused || witnesses.contains(&answer.signer))
+                answer.signer != claim.signer
+                    && (answer.signer == accused || witnesses.contains(&answer.signer))
             };
-            // The prover's point comes with the claim, so it is a witness unless it is the accused.
-            (accused == claim.signer || witnesses.contains(&claim.signer)).then_some(())?;
             let answers = signed.iter().filter(needed).cloned().collect();
             let evidence = Self { accused, lie: Lie::Proof { claim: Box::new(claim.clone()), answers } };
             evidence.check(roster).map(|_| evidence)
@@ -153,7 +163,11 @@ impl Evidence {
 }
 
 /// Each operator whose point is off a polynomial that a quorum is on, with that quorum.
-fn liars(roster: &Roster, claim: &Claim, answers: &[Signed<Answer>]) -> impl Iterator<Item = (OperatorId, Vec<OperatorId>)> {
+fn liars(
+    roster: &Roster,
+    claim: &Claim,
+    answers: &[Signed<Answer>],
+) -> impl Iterator<Item = (OperatorId, Vec<OperatorId>)> {
     let committee = roster.committee();
     let points = claim.points(committee, answers.iter().map(|answer| (answer.signer, &answer.statement)));
     let quorum = Point::quorums(committee, &points).next();

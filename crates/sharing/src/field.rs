@@ -41,7 +41,9 @@ impl Small {
 /// Every choice of `count` among a committee's worth of items, each in order. Earlier items are used first.
 pub(crate) fn subsets<T: Copy>(items: &[T], count: usize) -> impl Iterator<Item = Vec<T>> {
     let choices = (0..1u32 << items.len()).filter(move |choice| choice.count_ones() as usize == count);
-    choices.map(|choice| (0..items.len()).filter(|place| choice >> place & 1 == 1).map(|place| items[place]).collect())
+    choices.map(|choice| {
+        (0..items.len()).filter(|place| choice >> place & 1 == 1).map(|place| items[place]).collect()
+    })
 }
 
 impl Add for Small {

@@ -20,7 +20,7 @@ impl Large {
     pub const ZERO: Self = Self(0);
     pub const ONE: Self = Self(1);
 
-    fn reduced(self) -> u128 {
+    pub(crate) fn reduced(self) -> u128 {
         let top = self.0 >> 126;
         self.0 ^ top << 126 ^ top << 21 ^ top
     }

@@ -25,6 +25,8 @@ mod clear;
 mod evidence;
 mod excerpt;
 mod field;
+#[cfg(test)]
+mod fixture;
 mod joint;
 mod kernel;
 mod label;
@@ -37,6 +39,8 @@ pub mod proof;
 mod seeds;
 mod shape;
 mod shares;
+#[cfg(test)]
+mod tests;
 pub mod triples;
 
 pub use clear::InTheClear;

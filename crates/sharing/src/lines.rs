@@ -126,7 +126,9 @@ impl Mul for Slab {
     #[inline(always)]
     fn mul(self, other: Self) -> Self {
         let shifted = self.times_alpha();
-        self.times_bits(other.0[0]) + shifted.times_bits(other.0[1]) + shifted.times_alpha().times_bits(other.0[2])
+        self.times_bits(other.0[0])
+            + shifted.times_bits(other.0[1])
+            + shifted.times_alpha().times_bits(other.0[2])
     }
 }
 

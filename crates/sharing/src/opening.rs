@@ -89,7 +89,11 @@ pub fn open(committee: Committee, vectors: &[(OperatorId, &[u8])]) -> Option<Ope
 
 /// The first group in which `vector` is off the polynomial that the first t + 1 of `right` fix.
 /// A vector of the wrong length is off from the start.
-pub fn first_lie(committee: Committee, right: &[(OperatorId, &[u8])], vector: (OperatorId, &[u8])) -> Option<usize> {
+pub fn first_lie(
+    committee: Committee,
+    right: &[(OperatorId, &[u8])],
+    vector: (OperatorId, &[u8]),
+) -> Option<usize> {
     let base = &right[..committee.witnesses()];
     let points = well_formed(committee, &[base, &[vector]].concat());
     if points.len() <= base.len() {
@@ -157,7 +161,8 @@ impl<'a> Polynomial<'a> {
         let (base, further) = points.split_at(degree + 1);
         let place = |(sender, _): &Point| Small::point(*sender);
         let targets = [Small::ZERO].into_iter().chain(further.iter().map(place));
-        let weights = targets.flat_map(|target| target.weights(base.iter().map(place))).map(Slab::splat).collect();
+        let weights =
+            targets.flat_map(|target| target.weights(base.iter().map(place))).map(Slab::splat).collect();
         Self { base, further, weights }
     }
 

@@ -39,7 +39,8 @@ impl Shape {
 
     /// A block of triples holds one group, doubled so many times.
     pub fn new(streams: u8, block_doublings: u8) -> Option<Self> {
-        let fits = (1..=Self::LARGEST.streams).contains(&streams) && block_doublings <= Self::LARGEST.block_doublings;
+        let fits = (1..=Self::LARGEST.streams).contains(&streams)
+            && block_doublings <= Self::LARGEST.block_doublings;
         fits.then_some(Self { streams, block_doublings })
     }
 

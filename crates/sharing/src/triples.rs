@@ -123,7 +123,8 @@ impl Block {
                 for (group, triples) in span.groups.clone().zip(span.first_triples..) {
                     for (side, part) in [(x, Part::A), (y, Part::B)] {
                         self.streams.draw(part.start(), triples, &mut draw);
-                        let masked = Slab::pack(side.load(group)) + Slab::pack(self.streams.weights.apply(&draw));
+                        let masked =
+                            Slab::pack(side.load(group)) + Slab::pack(self.streams.weights.apply(&draw));
                         to.extend_from_slice(bytemuck::bytes_of(&masked));
                     }
                 }
@@ -138,7 +139,14 @@ impl Block {
     }
 
     /// Replaces a span of x by x AND y, given what the vectors of [`Self::mask`] opened to.
-    pub fn multiply(&self, span: &Span, opened: &Opened, corrections: &Corrections, x: &mut Shares, y: &Shares) {
+    pub fn multiply(
+        &self,
+        span: &Span,
+        opened: &Opened,
+        corrections: &Corrections,
+        x: &mut Shares,
+        y: &Shares,
+    ) {
         let (pairs, _) = opened.slabs().as_chunks();
         assert_eq!(pairs.len(), span.groups.len());
         vectorised(
@@ -147,7 +155,8 @@ impl Block {
                 let mut draw = Draw::EMPTY;
                 for ((group, triples), [p, q]) in span.groups.clone().zip(span.first_triples..).zip(pairs) {
                     self.streams.draw(Part::R.start(), triples, &mut draw);
-                    let (mut product, d) = (self.streams.weights.apply(&draw), corrections.0.slabs()[triples]);
+                    let (mut product, d) =
+                        (self.streams.weights.apply(&draw), corrections.0.slabs()[triples]);
                     let (left, right) = (x.load(group), y.load(group));
                     for line in 0..3 {
                         let (p, q) = (p.0[line], q.0[line]);

@@ -147,7 +147,10 @@ pub fn apply(maps: &[Matrices], lines: &[Line], out: &mut [Large; LANES]) {
     let mut bytes = [_mm512_setzero_si512(); 16];
     for (map, &line) in maps.iter().zip(lines) {
         for (sum, &matrix) in bytes.iter_mut().zip(map) {
-            *sum = _mm512_xor_si512(*sum, _mm512_gf2p8affine_epi64_epi8::<0>(cast(line), _mm512_set1_epi64(matrix)));
+            *sum = _mm512_xor_si512(
+                *sum,
+                _mm512_gf2p8affine_epi64_epi8::<0>(cast(line), _mm512_set1_epi64(matrix)),
+            );
         }
     }
     // Four perfect shuffles transpose 16 by 16 bytes.

@@ -28,7 +28,7 @@ pub fn encrypt(ciphers: &[Aes128Enc], counter: u128, out: &mut [[Line; 3]]) {
 
 /// A carry-less product from ordinary ones: with every fifth bit taken, carries die in the gaps.
 fn carryless(a: u64, b: u64) -> u128 {
-    const FIFTHS: u128 = (u128::MAX >> 3) / 31 << 5 | 1;
+    const FIFTHS: u128 = ((u128::MAX >> 3) / 31) << 5 | 1;
     let part = |word: u64, phase: usize| u128::from(word & (FIFTHS as u64) << phase);
     (0..5).fold(0, |product, phase| {
         let sum = (0..5).fold(0, |sum, left| sum ^ (part(a, left) * part(b, (5 + phase - left) % 5)));
@@ -65,7 +65,8 @@ pub fn table(images: &[Large; 8]) -> Table {
     from_fn(|half| {
         let mut table = [Large::ZERO; 16];
         for nibble in 1..16usize {
-            table[nibble] = table[nibble & (nibble - 1)] + images[4 * half + nibble.trailing_zeros() as usize];
+            table[nibble] =
+                table[nibble & (nibble - 1)] + images[4 * half + nibble.trailing_zeros() as usize];
         }
         table
     })

@@ -23,11 +23,16 @@
 //! triples. Hence only a [`CheckedClaim`] is ever answered.
 
 mod prover;
+#[cfg(test)]
+mod tests;
 mod transcript;
 mod verifier;
 mod weighted;
 
-use crate::{BlockName, Large, Shape, field::{Small, subsets}};
+use crate::{
+    BlockName, Large, Shape,
+    field::{Small, subsets},
+};
 use bulkhead_primitives::{Committee, Digest, OperatorId, Statement};
 use serde::{Deserialize, Serialize};
 
@@ -72,8 +77,11 @@ pub(crate) struct Point {
 impl Point {
     /// Whether this is on the polynomial through `base`.
     pub fn fits(&self, base: &[Self]) -> bool {
-        let weights: Vec<Large> = self.at.weights(base.iter().map(|point| point.at)).map(Large::from).collect();
-        let value = |index: usize| base.iter().zip(&weights).map(|(point, &weight)| point.values[index] * weight);
+        let weights: Vec<Large> =
+            self.at.weights(base.iter().map(|point| point.at)).map(Large::from).collect();
+        let value = |index: usize| {
+            base.iter().zip(&weights).map(move |(point, &weight)| point.values[index] * weight)
+        };
         (0..3).all(|index| value(index).sum::<Large>() == self.values[index])
     }
 
@@ -98,8 +106,13 @@ impl Claim {
     }
 
     /// Whether these answers, each known to come from its verifier, show the products to be right.
-    pub fn is_upheld<'a>(&self, committee: Committee, answers: impl IntoIterator<Item = (OperatorId, &'a Answer)>) -> bool {
-        Point::quorums(committee, &self.points(committee, answers)).any(|quorum| quorum[0].author == self.prover)
+    pub fn is_upheld<'a>(
+        &self,
+        committee: Committee,
+        answers: impl IntoIterator<Item = (OperatorId, &'a Answer)>,
+    ) -> bool {
+        Point::quorums(committee, &self.points(committee, answers))
+            .any(|quorum| quorum[0].author == self.prover)
     }
 
     /// The prover's point, and then one for each other operator that answered this very claim.
@@ -111,7 +124,10 @@ impl Claim {
         let ([a, b], tag) = (self.ends, self.tag());
         let mut points = vec![Point { author: self.prover, at: Small::ZERO, values: [a, b, a * b] }];
         for (author, answer) in answers {
-            if answer.claim == tag && committee.contains(author) && points.iter().all(|point| point.author != author) {
+            if answer.claim == tag
+                && committee.contains(author)
+                && points.iter().all(|point| point.author != author)
+            {
                 points.push(Point { author, at: Small::point(author), values: answer.shares });
             }
         }

@@ -54,7 +54,11 @@ impl Block {
 
 /// Reads each byte of a as Σ aₛ Xˢ and of b as Σ bₛ X⁷⁻ˢ, and returns the weighted sum of their products,
 /// without its middle coefficient. Coefficient 7 + k pairs each bit of a with the bit of b that is k lower.
-fn byte_coefficients(shape: Shape, equations: &Equations, factors: &[[Trio; 2]]) -> [Large; BYTE_COEFFICIENTS] {
+fn byte_coefficients(
+    shape: Shape,
+    equations: &Equations,
+    factors: &[[Trio; 2]],
+) -> [Large; BYTE_COEFFICIENTS] {
     let weighting = Weighting::new(shape, &equations.bits, &[Large::ONE], &equations.digits);
     let mut coefficients = [Large::ZERO; BYTE_COEFFICIENTS];
     let mut products = vec![Slab::ZERO; chunk_groups(shape)];
@@ -65,7 +69,11 @@ fn byte_coefficients(shape: Shape, equations: &Equations, factors: &[[Trio; 2]])
                 for (index, coefficient) in (0u32..).zip(&mut coefficients) {
                     let (up, down) = (index.saturating_sub(6), 7u32.saturating_sub(index));
                     for (product, [a, b]) in products.iter_mut().zip(groups) {
-                        let b = [b[0].shift_in_bytes(up, down), b[1].shift_in_bytes(up, down), b[2].shift_in_bytes(up, down)];
+                        let b = [
+                            b[0].shift_in_bytes(up, down),
+                            b[1].shift_in_bytes(up, down),
+                            b[2].shift_in_bytes(up, down),
+                        ];
                         *product = Slab::packed_products(a, &b);
                     }
                     *coefficient = *coefficient + weighting.sum(chunk, &products);
@@ -77,7 +85,7 @@ fn byte_coefficients(shape: Shape, equations: &Equations, factors: &[[Trio; 2]])
 }
 
 /// Evaluates every byte's polynomial at the challenge. The equations' weights go into a.
-fn fold_bytes(equations: &Equations, factors: &[[Trio; 2]], challenge: Large) -> [Vec<Large>; 2] {
+pub fn fold_bytes(equations: &Equations, factors: &[[Trio; 2]], challenge: Large) -> [Vec<Large>; 2] {
     let powers: [Large; 8] = challenge.powers();
     let bits = from_fn(|bit| equations.bits[bit] * powers[bit]);
     let maps_a = [0, 1, 2].map(|line| slab_maps(&bits, &[Small::power_of_alpha(line).into()]));
@@ -103,7 +111,7 @@ fn fold_bytes(equations: &Equations, factors: &[[Trio; 2]], challenge: Large) ->
 
 /// Folds away one binary digit of the index after another, from the highest, and returns what is left.
 /// Each step's polynomial is (a₀ + X a₁) · (X b₀ + b₁), whose middle coefficient is the claim.
-fn halve(a: &mut [Large], b: &mut [Large], say: &mut impl FnMut(&[Large]) -> Large) -> (Large, Large) {
+pub fn halve(a: &mut [Large], b: &mut [Large], say: &mut impl FnMut(&[Large]) -> Large) -> (Large, Large) {
     if let ([a], [b]) = (&*a, &*b) {
         return (*a, *b);
     }

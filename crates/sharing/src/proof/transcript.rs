@@ -40,7 +40,8 @@ impl Transcript {
     pub fn begin(block: &BlockName, prover: OperatorId, products: &Digest) -> (Self, Equations) {
         let mut transcript = Self(Digest::of("proof transcript", &(block, prover, products)).0);
         let bits = transcript.challenge(&[]).powers();
-        let digits = (LINE_DIGITS..halvings(block.shape)).map(|_| [Large::ONE, transcript.challenge(&[])]).collect();
+        let digits =
+            (LINE_DIGITS..halvings(block.shape)).map(|_| [Large::ONE, transcript.challenge(&[])]).collect();
         (transcript, Equations { bits, digits })
     }
 

@@ -22,7 +22,12 @@ pub struct CheckedClaim<'a> {
 
 impl Block {
     /// `None` unless the claim is about this block, and is safe to answer.
-    pub fn check<'a>(&self, roster: &Roster, signed: &'a Signed<Claim>, products: &'a [u8]) -> Option<CheckedClaim<'a>> {
+    pub fn check<'a>(
+        &self,
+        roster: &Roster,
+        signed: &'a Signed<Claim>,
+        products: &'a [u8],
+    ) -> Option<CheckedClaim<'a>> {
         let (claim, shape) = (&signed.statement, self.name.shape);
         let sound = claim.block == self.name
             && claim.prover == signed.signer
@@ -90,7 +95,8 @@ impl<'a> Check<'a> {
         let lines_a = tensor(&[[Large::ONE, lines[0]], [Large::ONE, lines[1]]]);
         let lines_a: [_; 3] = from_fn(|line| lines_a[line] * Small::power_of_alpha(line).into());
         let lines_b = tensor(&[[lines[0], Large::ONE], [lines[1], Large::ONE]]);
-        let digits_a: Vec<_> = digits.iter().zip(&equations.digits).map(|(&x, &[zero, one])| [zero, one * x]).collect();
+        let digits_a: Vec<_> =
+            digits.iter().zip(&equations.digits).map(|(&x, &[zero, one])| [zero, one * x]).collect();
         let digits_b: Vec<_> = digits.iter().map(|&x| [x, Large::ONE]).collect();
         let weightings = [
             Weighting::new(shape, &from_fn(|bit| equations.bits[bit] * powers[bit]), &lines_a, &digits_a),
@@ -125,7 +131,8 @@ impl<'a> Check<'a> {
     /// Carries our share of the claim through each step's polynomial.
     fn finish(&self) -> Answer {
         let [a, b, mut claimed] = self.sums;
-        let shares: Vec<_> = self.claim.steps.iter().zip(&self.masks.steps).map(|(&said, &mask)| said + mask).collect();
+        let shares: Vec<_> =
+            self.claim.steps.iter().zip(&self.masks.steps).map(|(&said, &mask)| said + mask).collect();
         let last = self.challenges.len() - 1;
         for (index, (step, &x)) in steps(&shares).zip(&self.challenges).enumerate() {
             // The claim so far is the missing coefficient: the middle one, or in the last step the constant.
@@ -138,7 +145,7 @@ impl<'a> Check<'a> {
     }
 }
 
-fn steps(coefficients: &[Large]) -> impl Iterator<Item = &[Large]> {
+pub fn steps(coefficients: &[Large]) -> impl Iterator<Item = &[Large]> {
     let (bytes, pairs) = coefficients.split_at(BYTE_COEFFICIENTS);
     [bytes].into_iter().chain(pairs.chunks(2))
 }

@@ -1,0 +1,84 @@
+//! Times each kernel on one core: `cargo run --release -p bulkhead-sharing --example kernels [doublings]`.
+
+use bulkhead_primitives::{Committee, Digest, Party, Roster, SecretKey, Signed, Window};
+use bulkhead_sharing::{
+    BlockName, Cpu, GROUP_WORDS, Rows, Seeds, Shape,
+    opening::{self},
+    triples::{Block, Corrections, Span},
+};
+use std::{hint::black_box, sync::Arc, time::Instant};
+
+/// Prints the best of many runs, which is the figure least disturbed by other work on the machine.
+fn time<T>(what: &str, items: u64, mut work: impl FnMut() -> T) {
+    let (began, mut best) = (Instant::now(), f64::MAX);
+    while began.elapsed().as_millis() < 150 {
+        let start = Instant::now();
+        black_box(work());
+        best = best.min(start.elapsed().as_secs_f64());
+    }
+    println!("  {what:<38}{:>9.3} ns", best * 1e9 / items as f64);
+}
+
+fn triples(seeds: &[Arc<Seeds>], shape: Shape) -> Option<()> {
+    let (committee, ands) = (Committee::Seven, shape.block_ands());
+    let keys: Vec<_> = (0..7).map(|seed| SecretKey::from_seed(&[seed; 32])).collect();
+    let roster = Roster::new(Digest::ZERO, keys.iter().map(|key| key.public().clone()).collect())?;
+    let name = BlockName { shard: Window::first(0).shard(0), epoch: 0, shape, stream: 0, index: 0 };
+    let blocks: Vec<_> = seeds.iter().map(|seeds| Block::new(seeds, name)).collect();
+    let (products, claims): (Vec<_>, Vec<_>) = blocks.iter().map(Block::prove).unzip();
+    let products: Vec<_> = committee.operators().zip(products.iter().map(Vec::as_slice)).collect();
+    let sign = |claim: bulkhead_sharing::proof::Claim| {
+        Signed::new(claim.clone(), &roster, claim.prover, &keys[claim.prover.index()])
+    };
+    let claims: Vec<_> = claims.into_iter().map(sign).collect();
+
+    time("triple: products", ands, || Block::new(&seeds[0], name).products());
+    time("triple: all-seven check", ands, || Corrections::from_all(committee, &products));
+    time("triple: products and proof", ands, || blocks[0].prove());
+    for provers in [1, 4, 6] {
+        time(&format!("triple: answering {provers} of the others"), ands, || {
+            let checked =
+                (1..=provers).filter_map(|at| blocks[0].check(&roster, &claims[at], products[at].1));
+            blocks[0].answer(&checked.collect::<Vec<_>>())
+        });
+    }
+
+    let span = Span { groups: 0..shape.block_groups(), first_triples: 0 };
+    let input =
+        |at: usize, stream| seeds[at].random_bits(name.shard, stream).draw(span.groups.len() * GROUP_WORDS);
+    let mut vectors = vec![Vec::new(); 5];
+    (0..5).for_each(|at| blocks[at].mask(&span, &input(at, 0), &input(at, 1), &mut vectors[at]));
+    let vectors: Vec<_> = committee.operators().zip(vectors.iter().map(Vec::as_slice)).collect();
+    let (opened, corrections) =
+        (opening::open(committee, &vectors)?, Corrections::from_all(committee, &products)?);
+    let (mut x, y) = (input(0, 0), input(0, 1));
+    time("AND: masking", ands, || blocks[0].mask(&span, &x, &y, &mut Vec::new()));
+    time("AND: hashing", ands, || Digest::of_bytes(vectors[0].1));
+    time("AND: opening", ands, || opening::open(committee, &vectors));
+    time("AND: multiplying", ands, || blocks[0].multiply(&span, &opened, &corrections, &mut x, &y));
+    Some(())
+}
+
+fn sheets(seeds: &Seeds) {
+    let (party, mut rows) = (Party { number: 0, role: 0 }, Rows::default());
+    time("a party's pad keys", 1, || seeds.pad_shares(0, party));
+    let pads = seeds.pad_shares(0, party);
+    for bytes in [5, 1000] {
+        time(&format!("a sheet of {bytes} bytes, into shares"), 100, || {
+            rows.clear();
+            (0..100).for_each(|_| pads.share_sheet(&Digest::ZERO, &[0; 1000][..bytes], &mut rows));
+        });
+    }
+}
+
+fn main() {
+    let doublings = std::env::args().nth(1).and_then(|argument| argument.parse().ok());
+    let shape = doublings.and_then(|doublings| Shape::new(1, doublings)).unwrap_or(Shape::STANDARD);
+    let seeds: Vec<_> =
+        Seeds::dealt(Digest::ZERO, Committee::Seven, 0, 0).into_iter().map(Arc::new).collect();
+    for cpu in Cpu::available().into_iter().rev() {
+        println!("{cpu}, blocks of {} triples", shape.block_ands());
+        cpu.run(|| triples(&seeds, shape)).expect("honest operators agree");
+        cpu.run(|| sheets(&seeds[0]));
+    }
+}

@@ -1,0 +1,221 @@
+//! Each shortcut that would break the proof, as an attack.
+
+use super::{
+    Claim,
+    transcript::{Masks, Transcript},
+    verifier::steps,
+    weighted::Weighting,
+};
+use crate::{
+    BlockName, Evidence, Large, Shape,
+    field::Small,
+    fixture::*,
+    lines::Slab,
+    prf::Weights,
+    triples::{Block, Draws},
+};
+use bulkhead_primitives::{Committee, Digest, OperatorId, Signed};
+use std::collections::BTreeSet;
+
+fn claim(everyone: &Everyone, prover: usize, name: BlockName) -> (Vec<u8>, Signed<Claim>) {
+    let (products, claim) = Block::new(&everyone.seeds[prover], name).prove();
+    (products, everyone.sign(prover, claim))
+}
+
+fn guilty(
+    everyone: &Everyone,
+    claim: &Signed<Claim>,
+    answers: &[Signed<super::Answer>],
+) -> Option<OperatorId> {
+    Evidence::of_proof(&everyone.roster, claim, answers, |_| true)
+        .map(|evidence| evidence.check(&everyone.roster).unwrap())
+}
+
+/// The first set of these values that adds up to zero, by Gaussian elimination.
+fn dependency(values: impl Iterator<Item = Large>) -> Option<u128> {
+    let mut basis: Vec<(u128, u128)> = Vec::new();
+    for (index, value) in values.enumerate() {
+        let start = (value.reduced(), 1 << index);
+        let (rest, used) = basis.iter().fold(start, |row, pivot| row.min((row.0 ^ pivot.0, row.1 ^ pivot.1)));
+        if rest == 0 {
+            return Some(used);
+        }
+        basis.push((rest, used));
+    }
+    None
+}
+
+#[test]
+fn a_bare_quorum_upholds_true_claims_of_every_size() {
+    for everyone in COMMITTEES.map(Everyone::new) {
+        for doublings in 0..=9 {
+            let name = BlockName { shape: Shape::new(1, doublings).unwrap(), ..BLOCK };
+            let (products, claim) =
+                claim(&everyone, usize::from(doublings) % everyone.committee.size(), name);
+            let answers = everyone.answers(&claim, &products);
+            assert!(everyone.upholds(&claim, &answers[everyone.committee.faults()..]));
+            assert!(!everyone.upholds(&claim, &answers[everyone.committee.faults() + 1..]));
+            assert_eq!(guilty(&everyone, &claim, &answers), None);
+        }
+    }
+}
+
+#[test]
+fn one_wrong_bit_anywhere_fails_the_proof_and_is_evidence() {
+    for everyone in COMMITTEES.map(Everyone::new) {
+        let block = Block::new(&everyone.seeds[2], BLOCK);
+        for bit in (0..8 * BLOCK.shape.block_bytes()).step_by(1021) {
+            let mut products = block.products();
+            products[bit / 8] ^= 1 << (bit % 8);
+            let claim = everyone.sign(2, block.prove_anyway(&products));
+            let answers = everyone.answers(&claim, &products);
+            assert!(!everyone.upholds(&claim, &answers));
+            assert_eq!(guilty(&everyone, &claim, &answers), Some(OperatorId(2)));
+        }
+    }
+}
+
+#[test]
+fn every_part_of_a_proof_counts() {
+    let everyone = Everyone::new(Committee::Seven);
+    let (products, honest) = claim(&everyone, 0, BLOCK);
+    for place in 0..honest.statement.steps.len() + 2 {
+        let mut changed = honest.statement.clone();
+        let value = changed.steps.iter_mut().chain(&mut changed.ends).nth(place).unwrap();
+        *value = *value + Large::ONE;
+        let changed = everyone.sign(0, changed);
+        assert!(!everyone.upholds(&changed, &everyone.answers(&changed, &products)));
+    }
+}
+
+#[test]
+fn false_answers_neither_sink_nor_frame_an_honest_prover() {
+    let everyone = Everyone::new(Committee::Seven);
+    let (products, claim) = claim(&everyone, 6, BLOCK);
+    let mut answers = everyone.answers(&claim, &products);
+    for cheater in [0, 1] {
+        // The two agree with operators 2 and 3 on a polynomial that has another constant.
+        let error = Small::power_of_alpha(cheater)
+            .lagrange(Small::ZERO, [2, 3].into_iter().map(Small::power_of_alpha));
+        let mut answer = answers[cheater].statement.clone();
+        answer.shares[2] = answer.shares[2] + error.into();
+        answers[cheater] = everyone.sign(cheater, answer);
+    }
+    assert!(everyone.upholds(&claim, &answers));
+    assert_eq!(guilty(&everyone, &claim, &answers), Some(OperatorId(0)));
+    assert_eq!(Evidence::of_proof(&everyone.roster, &claim, &answers, |accused| accused.0 > 1), None);
+}
+
+#[test]
+fn an_altered_or_resized_proof_is_not_answered() {
+    let everyone = Everyone::new(Committee::Seven);
+    let (products, honest) = claim(&everyone, 0, BLOCK);
+    let answered = |claim: &Signed<Claim>, products: &[u8]| {
+        everyone.blocks(BLOCK)[3].check(&everyone.roster, claim, products).is_some()
+    };
+    assert!(answered(&honest, &products));
+
+    let mut altered = products.clone();
+    altered[0] ^= 1;
+    let renamed = Claim { products: Digest::of_bytes(&altered), ..honest.statement.clone() };
+    assert!(!answered(&honest, &altered));
+    assert!(!answered(&Signed { statement: renamed.clone(), ..honest.clone() }, &altered));
+    assert!(!answered(&everyone.sign(1, renamed), &altered));
+
+    let (half, smaller) = claim(&everyone, 0, BlockName { shape: Shape::new(2, 3).unwrap(), ..BLOCK });
+    assert!(!answered(&smaller, &half));
+    let cut = Claim { products: Digest::of_bytes(&half), ..honest.statement.clone() };
+    assert!(!answered(&everyone.sign(0, cut), &half));
+    let short = Claim { steps: honest.statement.steps[2..].to_vec(), ..honest.statement };
+    assert!(!answered(&everyone.sign(0, short), &products));
+}
+
+#[test]
+fn errors_chosen_after_the_challenges_do_not_pass() {
+    let everyone = Everyone::new(Committee::Seven);
+    let name = BlockName { shape: Shape::new(1, 0).unwrap(), ..BLOCK };
+    let (products, Signed { statement: honest, .. }) = claim(&everyone, 0, name);
+    let (_, equations) = Transcript::begin(&name, OperatorId(0), &honest.products);
+    let weighting = Weighting::new(name.shape, &equations.bits, &[Large::ONE], &equations.digits);
+    let spoilt = |error: u128| {
+        let mut spoilt = products.clone();
+        spoilt.iter_mut().zip(error.to_le_bytes()).for_each(|(byte, error)| *byte ^= error);
+        spoilt
+    };
+    let weigh = |products: &[u8]| weighting.sum(0, bytemuck::cast_slice(products));
+    let forged = spoilt(dependency((0..128).map(|bit| weigh(&spoilt(1 << bit)) + weigh(&products))).unwrap());
+    assert!(forged != products && weigh(&forged) == weigh(&products));
+
+    let claim = everyone.sign(0, Claim { products: Digest::of_bytes(&forged), ..honest });
+    assert!(!everyone.upholds(&claim, &everyone.answers(&claim, &forged)));
+}
+
+#[test]
+fn the_ends_are_blinded() {
+    let everyone = Everyone::new(Committee::Seven);
+    let block = Block::new(&everyone.seeds[0], BLOCK);
+    let (_, claim) = block.prove();
+    let (mut transcript, equations) = Transcript::begin(&BLOCK, OperatorId(0), &claim.products);
+    let mut challenges = steps(&claim.steps).map(|step| transcript.challenge(step));
+    let mut factors = Vec::new();
+    block.products_and(|group| factors.push([group.a, group.b]));
+    let [mut a, mut b] = super::prover::fold_bytes(&equations, &factors, challenges.next().unwrap());
+    let (a, b) = super::prover::halve(&mut a, &mut b, &mut |_| challenges.next().unwrap());
+
+    let ([blind_a, blind_b], x) =
+        (Masks::new(&block, OperatorId(0), [Small::ONE; 15].into_iter()).ends, challenges.next().unwrap());
+    assert_eq!(claim.ends, [a + x * blind_a, b + x * blind_b]);
+    assert!(claim.ends[0] != a && claim.ends[1] != b);
+}
+
+/// Two cheaters know all of a mask but one seed's part, so that part alone must be a whole, fresh element.
+#[test]
+fn one_seed_gives_masks_that_are_whole_and_differ_by_prover() {
+    let block = Everyone::new(Committee::Seven).blocks(BLOCK).remove(0);
+    let first_seed = (0..15).map(|seed| if seed == 0 { Small::ONE } else { Small::ZERO });
+    let masks = (0..3).flat_map(|prover| {
+        let masks = Masks::new(&block, OperatorId(prover), first_seed.clone());
+        masks.ends.into_iter().chain(masks.steps).take(34)
+    });
+    assert_eq!(dependency(masks), None);
+}
+
+/// Likewise one seed's part of the blinding must take every value that the cheaters' own shares allow.
+#[test]
+fn one_seed_hides_all_of_the_products_but_their_constant() {
+    let everyone = Everyone::new(Committee::Seven);
+    let (holders, _) = everyone.seeds[0].iter().next().unwrap();
+    let (block, mut draws, mut seen) = (everyone.blocks(BLOCK).remove(0), Draws::EMPTY, BTreeSet::new());
+    for group in 0..BLOCK.shape.block_groups() {
+        block.draw(group, &mut draws);
+        let blinding = |owner| {
+            draws
+                .factors(&Weights::new([holders.weight(Committee::Seven, owner)].into_iter()), owner)
+                .blinding
+        };
+        let slabs: Vec<Slab> = holders.members().map(blinding).collect();
+        let lines: &[[u8; 64]] = bytemuck::cast_slice(&slabs);
+        seen.extend(
+            (0..512)
+                .map(|lane| lines.iter().map(|line| line[lane / 8] >> (lane % 8) & 1).collect::<Vec<_>>()),
+        );
+    }
+    // Degree 4, less the cheaters' two points, leaves three free elements of GF(8).
+    assert_eq!(seen.len(), 8 * 8 * 8);
+}
+
+#[test]
+fn answers_to_two_claims_of_one_prover_do_not_mix() {
+    let everyone = Everyone::new(Committee::Seven);
+    let (products, honest) = claim(&everyone, 0, BLOCK);
+    let mut other = honest.statement.clone();
+    other.steps[0] = other.steps[0] + Large::ONE;
+    let other = everyone.sign(0, other);
+    // Operator 6 was shown another claim, and answered it truly. That must not look like a lie.
+    let mut answers = everyone.answers(&honest, &products);
+    answers[5] = everyone.answers(&other, &products).remove(5);
+    assert_eq!(guilty(&everyone, &honest, &answers), None);
+    // Nor do true answers uphold a claim about other products with the same ends.
+    let false_products = everyone.sign(0, Claim { products: Digest::ZERO, ..honest.statement });
+    assert!(!everyone.upholds(&false_products, &answers));
+}
