@@ -9,13 +9,32 @@ use rand_core::{TryCryptoRng, TryRng};
 use std::{
     fmt::Display,
     ops::RangeInclusive,
+    sync::{Arc, atomic::{AtomicU64, Ordering}},
     time::{Duration, SystemTime},
 };
-use tokio::sync::watch;
+use tokio::sync::Notify;
+
+/// Not a `watch` channel, which wakes its readers in a random order and would spoil a simulation's replay.
+#[derive(Default)]
+pub(super) struct Dial {
+    micros: AtomicU64,
+    turned: Notify,
+}
+
+impl Dial {
+    pub fn advance(&self, span: Duration) {
+        self.micros.fetch_add(span.as_micros() as u64, Ordering::SeqCst);
+        self.turned.notify_waiters();
+    }
+
+    fn now(&self) -> SystemTime {
+        SystemTime::UNIX_EPOCH + Duration::from_micros(self.micros.load(Ordering::SeqCst))
+    }
+}
 
 pub(super) struct Paced<E> {
     pub inner: E,
-    pub time: watch::Receiver<SystemTime>,
+    pub time: Arc<Dial>,
 }
 
 impl<E> Paced<E> {
@@ -26,7 +45,7 @@ impl<E> Paced<E> {
 
 impl<E: Send + Sync + 'static> Clock for Paced<E> {
     fn current(&self) -> SystemTime {
-        *self.time.borrow()
+        self.time.now()
     }
 
     fn sleep(&self, span: Duration) -> impl Future<Output = ()> + Send + 'static + use<E> {
@@ -34,10 +53,14 @@ impl<E: Send + Sync + 'static> Clock for Paced<E> {
     }
 
     fn sleep_until(&self, deadline: SystemTime) -> impl Future<Output = ()> + Send + 'static + use<E> {
-        let mut time = self.time.clone();
+        let time = self.time.clone();
         async move {
-            if time.wait_for(|now| *now >= deadline).await.is_err() {
-                std::future::pending().await
+            loop {
+                let turned = time.turned.notified();
+                if time.now() >= deadline {
+                    return;
+                }
+                turned.await;
             }
         }
     }
@@ -47,7 +70,7 @@ impl<E> governor::clock::Clock for Paced<E> {
     type Instant = SystemTime;
 
     fn now(&self) -> SystemTime {
-        *self.time.borrow()
+        self.time.now()
     }
 }
 

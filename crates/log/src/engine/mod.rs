@@ -13,7 +13,7 @@ use bulkhead_host::{Host, Mesh, commonware::Context};
 use bulkhead_primitives::{OperatorId, SecretKey};
 use bytes::Bytes;
 use calls::Caller;
-use clock::Paced;
+use clock::{Dial, Paced};
 use commonware_codec::Encode;
 use commonware_consensus::{
     Viewable,
@@ -34,9 +34,9 @@ use rules::{Certificate, Payload};
 use std::{
     collections::BTreeSet,
     num::NonZeroUsize,
-    time::{Duration, SystemTime},
+    sync::Arc, time::Duration,
 };
-use tokio::sync::{mpsc, watch};
+use tokio::sync::mpsc;
 
 /// The unit of the engine's time. How long it really lasts is up to [`Pace`](crate::pace::Pace).
 const TICK: Duration = Duration::from_secs(1);
@@ -50,7 +50,7 @@ fn page_cache() -> CacheRef {
 /// A running engine. Dropping it stops it.
 pub(crate) struct Engine {
     rules: Rules,
-    time: watch::Sender<SystemTime>,
+    time: Arc<Dial>,
     inlets: [wire::Inlet; 3],
     calls: mpsc::UnboundedReceiver<Call>,
     handle: Handle<()>,
@@ -95,8 +95,8 @@ impl Engine {
             fetch_retry_delay: TICK,
             forward: ForwardPolicy::Disabled,
         };
-        let (time, clock) = watch::channel(SystemTime::UNIX_EPOCH);
-        let runtime = Paced { inner: Context::new(host).child("simplex"), time: clock };
+        let time = Arc::<Dial>::default();
+        let runtime = Paced { inner: Context::new(host).child("simplex"), time: time.clone() };
         let [votes, certificates, resolver] = [Channel::Votes, Channel::Certificates, Channel::Resolver]
             .map(|channel| wire::connect(rules, mesh, channel));
         let handle = simplex::Engine::new(runtime, config).start(votes.1, certificates.1, resolver.1);
@@ -104,7 +104,7 @@ impl Engine {
     }
 
     pub fn tick(&self) {
-        self.time.send_modify(|now| *now += TICK);
+        self.time.advance(TICK);
     }
 
     pub fn hear(&self, from: OperatorId, channel: Channel, frame: Bytes) {

@@ -155,3 +155,19 @@ fn operators_lose_their_disks_in_turn_in_a_storm() {
         }
     });
 }
+
+#[test]
+fn a_seed_replays_exactly() {
+    let run = || {
+        Simulation::new(1).run(async |world| {
+            world.set_weather(Weather::STORMY);
+            let cluster = Cluster::start(world).await;
+            for index in ALL {
+                cluster.boot(index, Start::Voting);
+                cluster.order(&ALL).await;
+            }
+            cluster.world.fingerprint()
+        })
+    };
+    assert_eq!(run(), run());
+}

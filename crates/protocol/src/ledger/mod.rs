@@ -122,8 +122,9 @@ impl Ledger {
         self.state.deployments.iter().find(|deployment| deployment.program.name == name)
     }
 
-    pub fn is_enacted(&self, motion: &Motion) -> bool {
-        self.state.enacted.contains(&motion.digest(self.roster.genesis()))
+    /// Whether the motion with this [digest](Statement::digest) has taken effect.
+    pub fn has_enacted(&self, motion: &Digest) -> bool {
+        self.state.enacted.contains(motion)
     }
 
     /// The operators against whom the log holds evidence.
@@ -204,11 +205,15 @@ impl Ledger {
         }
     }
 
-    pub fn allows_motion(&self, motion: &Motion) -> Result<(), Rejection> {
-        if self.is_enacted(motion) {
+    fn allows_motion(&self, motion: &Motion) -> Result<(), Rejection> {
+        if self.has_enacted(&motion.digest(self.roster.genesis())) {
             return Err(Rejection::Repeated);
         }
-        match &motion.change {
+        self.allows_change(&motion.change)
+    }
+
+    pub fn allows_change(&self, change: &Change) -> Result<(), Rejection> {
+        match change {
             Change::Deploy { program, .. } => {
                 require(
                     self.deployment_named(&program.name).is_none(),

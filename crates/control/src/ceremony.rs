@@ -1,0 +1,203 @@
+//! Making one epoch's seeds, with no dealer. No I/O.
+//!
+//! 1. Each holder of a seed sends the other holders a contribution. The seed is the hash of them all, so one
+//!    honest holder makes it unpredictable to those outside.
+//! 2. Each operator sends all a commitment to each of its seeds.
+//! 3. If every seed's holders agree, each operator saves its seeds and signs the list of commitments.
+//!
+//! It takes every operator, and a cheater can hold it up. It cannot make honest holders keep different seeds.
+
+use crate::message::Part;
+use bulkhead_primitives::{Committee, Digest, Epoch, OperatorId, Roster, Signature};
+use bulkhead_sharing::{Holders, Seed};
+use rand::CryptoRng;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+pub(crate) type HeldSeeds = BTreeMap<Holders, Seed>;
+
+/// An operator's own randomness for one ceremony.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Draw {
+    pub nonce: Digest,
+    contributions: HeldSeeds,
+}
+
+impl Draw {
+    pub fn new(committee: Committee, me: OperatorId, random: &mut impl CryptoRng) -> Self {
+        let mut nonce = Digest::ZERO;
+        random.fill_bytes(&mut nonce.0);
+        let contributions = Holders::including(committee, me).map(|holders| (holders, Seed::generate(random)));
+        Self { nonce, contributions: contributions.collect() }
+    }
+}
+
+/// What the operators are to sign, and our own seeds under it.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Outcome {
+    pub nonces: Vec<Digest>,
+    /// In rising order of holders.
+    pub commitments: Vec<Digest>,
+    pub seeds: HeldSeeds,
+}
+
+pub(crate) struct Ceremony {
+    committee: Committee,
+    me: OperatorId,
+    epoch: Epoch,
+    draw: Draw,
+    parts: BTreeMap<OperatorId, Part>,
+    seeds: Option<HeldSeeds>,
+    signed: Option<Signing>,
+}
+
+struct Signing {
+    roster: Roster,
+    digest: Digest,
+    signatures: BTreeMap<OperatorId, Signature>,
+}
+
+impl Ceremony {
+    pub fn new(committee: Committee, me: OperatorId, epoch: Epoch, draw: Draw) -> Self {
+        Self { committee, me, epoch, draw, parts: BTreeMap::new(), seeds: None, signed: None }
+    }
+
+    fn shared_with(&self, peer: OperatorId) -> impl Iterator<Item = Holders> + use<> {
+        Holders::including(self.committee, self.me).filter(move |holders| holders.contains(peer))
+    }
+
+    pub fn part_for(&self, peer: OperatorId) -> Part {
+        let commit = |(holders, seed): (&Holders, &Seed)| seed.commitment(self.epoch, *holders);
+        Part {
+            nonce: self.draw.nonce,
+            contributions: self.shared_with(peer).map(|holders| self.draw.contributions[&holders].clone()).collect(),
+            commitments: self.seeds.as_ref().map(|seeds| seeds.iter().map(commit).collect()),
+            signature: self.signed.as_ref().map(|signing| signing.signatures[&self.me]),
+        }
+    }
+
+    /// Takes a peer's part in place of its last. Returns whether our own has changed.
+    pub fn hear(&mut self, from: OperatorId, part: Part) -> bool {
+        let held = Holders::including(self.committee, from).count();
+        let well_formed = part.contributions.len() == self.shared_with(from).count()
+            && part.commitments.as_ref().is_none_or(|commitments| commitments.len() == held);
+        if !well_formed || self.parts.get(&from) == Some(&part) {
+            return false;
+        }
+        self.parts.insert(from, part);
+        if self.signed.is_some() {
+            self.take_signature(from);
+            return false;
+        }
+        let seeds = self.combine();
+        std::mem::replace(&mut self.seeds, seeds) != self.seeds
+    }
+
+    fn combine(&self) -> Option<HeldSeeds> {
+        let contribution = |holders: Holders, member: OperatorId| match member == self.me {
+            true => self.draw.contributions.get(&holders),
+            false => self.parts.get(&member)?.contributions.get(self.shared_with(member).position(|other| other == holders)?),
+        };
+        let seed = |holders: Holders| {
+            let contributions: Option<Vec<_>> = holders.members().map(|member| contribution(holders, member)).collect();
+            Some((holders, Seed::combine(contributions?)))
+        };
+        Holders::including(self.committee, self.me).map(seed).collect()
+    }
+
+    fn commitment(&self, holders: Holders, member: OperatorId) -> Option<Digest> {
+        if member == self.me {
+            return Some(self.seeds.as_ref()?.get(&holders)?.commitment(self.epoch, holders));
+        }
+        let place = Holders::including(self.committee, member).position(|other| other == holders)?;
+        self.parts.get(&member)?.commitments.as_ref()?.get(place).copied()
+    }
+
+    /// `Some` once every seed's holders agree, until we have signed.
+    pub fn outcome(&self) -> Option<Outcome> {
+        let seeds = self.seeds.clone().filter(|_| self.signed.is_none())?;
+        let agreed = |holders: Holders| {
+            let mut claims = holders.members().map(|member| self.commitment(holders, member));
+            claims.next()?.filter(|first| claims.all(|claim| claim == Some(*first)))
+        };
+        let nonce = |operator| self.parts.get(&operator).map_or(self.draw.nonce, |part| part.nonce);
+        let commitments = Holders::all(self.committee).map(agreed).collect::<Option<_>>()?;
+        Some(Outcome { nonces: self.committee.operators().map(nonce).collect(), commitments, seeds })
+    }
+
+    /// Records our signature on the outcome's digest. The seeds must be on disk, and we sign only once.
+    pub fn signed(&mut self, seeds: HeldSeeds, roster: Roster, digest: Digest, signature: Signature) {
+        self.seeds = Some(seeds);
+        self.signed = Some(Signing { roster, digest, signatures: BTreeMap::from([(self.me, signature)]) });
+        self.committee.peers(self.me).for_each(|peer| self.take_signature(peer));
+    }
+
+    fn take_signature(&mut self, peer: OperatorId) {
+        if let Some(signing) = &mut self.signed
+            && let Some(signature) = self.parts.get(&peer).and_then(|part| part.signature)
+            && signing.roster.verify(peer, &signing.digest, &signature)
+        {
+            signing.signatures.insert(peer, signature);
+        }
+    }
+
+    /// Everybody's, in their order.
+    pub fn signatures(&self) -> Option<Vec<Signature>> {
+        let signatures = &self.signed.as_ref()?.signatures;
+        (signatures.len() == self.committee.size()).then(|| signatures.values().copied().collect())
+    }
+
+    /// The peers whose part in the current step is missing, or at odds with ours. That is no proof of guilt:
+    /// a cheater can set two honest holders at odds.
+    pub fn awaited(&self) -> Vec<OperatorId> {
+        let is_awaited = |&peer: &OperatorId| match (&self.signed, &self.seeds) {
+            (Some(signing), _) => !signing.signatures.contains_key(&peer),
+            (None, Some(_)) => {
+                self.shared_with(peer).any(|holders| self.commitment(holders, peer) != self.commitment(holders, self.me))
+            }
+            (None, None) => !self.parts.contains_key(&peer),
+        };
+        self.committee.peers(self.me).filter(is_awaited).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rand::{SeedableRng, rngs::StdRng};
+
+    fn exchange(tamper: impl Fn(OperatorId, OperatorId, &mut Part)) -> Vec<Ceremony> {
+        let (committee, mut random) = (Committee::Seven, StdRng::from_seed([0; 32]));
+        let start = |me| Ceremony::new(committee, me, 0, Draw::new(committee, me, &mut random));
+        let mut all: Vec<_> = committee.operators().map(start).collect();
+        for from in committee.operators().chain(committee.operators()) {
+            for to in committee.peers(from) {
+                let mut part = all[from.index()].part_for(to);
+                tamper(from, to, &mut part);
+                all[to.index()].hear(from, part);
+            }
+        }
+        all
+    }
+
+    #[test]
+    fn all_reach_the_same_commitments_to_21_different_seeds() {
+        let outcomes: Vec<_> = exchange(|_, _, _| ()).iter().map(|ceremony| ceremony.outcome().unwrap()).collect();
+        assert!(outcomes.iter().all(|outcome| outcome.commitments == outcomes[0].commitments));
+        let seeds = outcomes.iter().flat_map(|outcome| outcome.seeds.values());
+        let any_name = Holders::all(Committee::Seven).next().unwrap();
+        let distinct: std::collections::BTreeSet<_> = seeds.map(|seed| seed.commitment(0, any_name)).collect();
+        assert_eq!(distinct.len(), 21);
+    }
+
+    #[test]
+    fn a_two_faced_contribution_leaves_nobody_anything_to_sign() {
+        let all = exchange(|from, to, part| {
+            if (from.0, to.0) == (0, 3) {
+                part.contributions[0] = Seed::from_bytes([7; 32]);
+            }
+        });
+        assert!(all.iter().all(|ceremony| ceremony.outcome().is_none()));
+        assert_eq!(all[1].awaited(), [OperatorId(3)]);
+    }
+}

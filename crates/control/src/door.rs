@@ -1,0 +1,165 @@
+//! The node's one listener. A caller's key says what it is: a peer, one of our workers, or our administrator.
+
+use crate::{
+    Error, Seat,
+    message::{self, Greeting, Message},
+};
+use bulkhead_host::{Event, Host, Inbox, Incoming, Limits, Link, Listener, Mesh, Sender, Task};
+use bulkhead_primitives::{Digest, OperatorId, PublicKey, codec};
+use bulkhead_protocol::{admin, feed::Report};
+use std::collections::{BTreeMap, VecDeque};
+use tokio::sync::mpsc;
+
+/// A worker's first frame is the whole ledger.
+const WORKER_LIMITS: Limits = Limits { frame_bytes: 4 << 20, queue_bytes: 256 << 20 };
+const ADMIN_LIMITS: Limits = Limits { frame_bytes: admin::FRAME_BYTES_MAX, queue_bytes: 16 << 20 };
+const GREETING_LIMITS: Limits = Limits { frame_bytes: 16, queue_bytes: 0 };
+const UNGREETED_PER_PEER_MAX: usize = 4;
+const ADMIN_LINKS_MAX: usize = 256;
+const WORKER_LINKS_MAX: usize = 4096;
+
+pub(crate) enum Visit {
+    Peer(OperatorId, Box<Message>),
+    /// What we sent this peer before may have been lost.
+    Connected(OperatorId),
+    Admin(admin::Request, Sender),
+    Worker(WorkerLink),
+    /// From the worker link of this number; `None` once it has closed.
+    Report(u64, Option<Report>),
+}
+
+pub(crate) struct WorkerLink {
+    pub number: u64,
+    pub address: String,
+    pub process: Digest,
+    pub sender: Sender,
+}
+
+pub(crate) struct Door {
+    mesh: Mesh,
+    inbox: Inbox,
+    visits: mpsc::Receiver<Visit>,
+    _porter: Task,
+}
+
+struct Porter {
+    host: Host,
+    me: OperatorId,
+    keys: Vec<PublicKey>,
+    admin: PublicKey,
+    control: Mesh,
+    log: Mesh,
+    visits: mpsc::Sender<Visit>,
+}
+
+impl Door {
+    /// Also gives the links for the log.
+    pub async fn open(seat: &Seat) -> Result<(Self, (Mesh, Inbox)), Error> {
+        let Seat { host, config, key, me, .. } = seat;
+        let listener = host.listen(&config.listen, key).await;
+        let listener = listener.map_err(|source| Error::Listen { address: config.listen.clone(), source })?;
+        let connect = |greeting: Greeting, limits| {
+            let (mesh, inbox) = Mesh::new(host, key, limits, Some(codec::encode(&greeting)));
+            for peer in seat.peers() {
+                let contact = &config.cluster.operators[peer.index()];
+                mesh.route(peer, &contact.control, &contact.key);
+            }
+            (mesh, inbox)
+        };
+        let (mesh, inbox) = connect(Greeting::Control, message::LIMITS);
+        let log = connect(Greeting::Log, bulkhead_log::LIMITS);
+        let (sender, visits) = mpsc::channel(64);
+        let porter = Porter {
+            host: host.clone(),
+            me: *me,
+            keys: config.cluster.keys(),
+            admin: config.admin.clone(),
+            control: mesh.clone(),
+            log: log.0.clone(),
+            visits: sender,
+        };
+        Ok((Self { mesh, inbox, visits, _porter: host.spawn(porter.run(listener)) }, log))
+    }
+
+    /// Cancelling this loses nothing.
+    pub async fn next(&mut self) -> Visit {
+        loop {
+            tokio::select! {
+                biased;
+                Some(visit) = self.visits.recv() => return visit,
+                (from, event) = self.inbox.recv() => match event {
+                    Event::Connected => return Visit::Connected(from),
+                    Event::Disconnected => {}
+                    Event::Frame(frame) => {
+                        if let Ok(message) = codec::decode(&frame) {
+                            return Visit::Peer(from, message);
+                        }
+                    }
+                },
+            }
+        }
+    }
+
+    pub fn send(&self, to: OperatorId, message: &Message) {
+        self.mesh.send(to, codec::encode(message));
+    }
+
+    pub fn broadcast(&self, message: &Message) {
+        self.mesh.broadcast(codec::encode(message));
+    }
+}
+
+impl Porter {
+    async fn run(self, mut listener: Listener) {
+        let mut links: BTreeMap<PublicKey, VecDeque<Task>> = BTreeMap::new();
+        for number in 0.. {
+            let incoming = listener.accept().await;
+            let caller = incoming.peer().clone();
+            let Some((task, links_max)) = self.admit(incoming, number) else { continue };
+            let tasks = links.entry(caller).or_default();
+            tasks.retain(|task| !task.is_finished());
+            if tasks.len() == links_max {
+                tasks.pop_front();
+            }
+            tasks.push_back(task);
+        }
+    }
+
+    /// The task that serves a caller, and how many such that caller may have.
+    fn admit(&self, incoming: Incoming, number: u64) -> Option<(Task, usize)> {
+        let visits = self.visits.clone();
+        if *incoming.peer() == self.admin {
+            return Some((self.host.spawn(hear_admin(incoming.admit(ADMIN_LIMITS), visits)), ADMIN_LINKS_MAX));
+        }
+        let operator = OperatorId(self.keys.iter().position(|key| key == incoming.peer())? as u8);
+        if operator == self.me {
+            let task = self.host.spawn(hear_worker(incoming.admit(WORKER_LIMITS), number, visits));
+            return Some((task, WORKER_LINKS_MAX));
+        }
+        let (mut link, control, log) = (incoming.admit(GREETING_LIMITS), self.control.clone(), self.log.clone());
+        let task = self.host.spawn(async move {
+            match link.receiver.recv().await.and_then(|frame| codec::decode(&frame).ok()) {
+                Some(Greeting::Control) => control.adopt(operator, link),
+                Some(Greeting::Log) => log.adopt(operator, link),
+                None => {}
+            }
+        });
+        Some((task, UNGREETED_PER_PEER_MAX))
+    }
+}
+
+async fn hear_admin(mut link: Link, visits: mpsc::Sender<Visit>) {
+    while let Some(Ok(request)) = link.receiver.recv().await.map(|frame| codec::decode(&frame)) {
+        visits.send(Visit::Admin(request, link.sender.clone())).await.ok();
+    }
+}
+
+async fn hear_worker(Link { sender, mut receiver, .. }: Link, number: u64, visits: mpsc::Sender<Visit>) {
+    let hello = receiver.recv().await.map(|frame| codec::decode(&frame));
+    let Some(Ok(Report::Hello { address, process })) = hello else { return };
+    visits.send(Visit::Worker(WorkerLink { number, address, process, sender })).await.ok();
+    while let Some(Ok(report)) = receiver.recv().await.map(|frame| codec::decode(&frame)) {
+        visits.send(Visit::Report(number, Some(report))).await.ok();
+    }
+    visits.send(Visit::Report(number, None)).await.ok();
+}

@@ -1,0 +1,124 @@
+//! An operator's control node. It never sees a bid, and nothing that grows with their number passes
+//! through it.
+//!
+//! It founds the cluster with its peers (`founding`, `ceremony`), keeps the operator's seeds (`vault`),
+//! follows the log and keeps its ledger, and from there:
+//!
+//! | does | in |
+//! | --- | --- |
+//! | comes back after a restart, whatever the disk holds | `node::rejoining` |
+//! | renews, recovers and erases seeds | `node::epochs` |
+//! | gathers approvals for its administrator's motions | `node::motions` |
+//! | places shards on its workers, and feeds them | `placement`, `node::workers` |
+//! | puts the shards' results in one certified order | `node::publishing`, `chronicle` |
+//!
+//! Every message to a peer may be lost, so each beat of the node repeats whatever still matters.
+
+mod ceremony;
+mod chronicle;
+mod door;
+mod founding;
+pub mod message;
+mod node;
+mod placement;
+mod vault;
+
+use bulkhead_host::{DiskError, Host};
+use bulkhead_primitives::{Committee, Digest, OperatorId, PublicKey, Roster, SecretKey};
+use bulkhead_protocol::{
+    admin::Status,
+    genesis::Cluster,
+    operator::{Operator, Policy},
+};
+use std::{convert::Infallible, io, time::Duration};
+use tokio::sync::watch;
+
+#[derive(Debug, Clone)]
+pub struct Config {
+    pub cluster: Cluster,
+    pub listen: String,
+    pub admin: PublicKey,
+    /// The addresses of the workers to expect. Others may come and go without being listed.
+    pub workers: Vec<String>,
+    pub policy: Policy,
+}
+
+impl Config {
+    pub fn new(operator: &Operator, cluster: Cluster) -> Self {
+        Self {
+            cluster,
+            listen: operator.control.listen().into(),
+            admin: operator.admin.clone(),
+            workers: operator.workers.iter().map(|worker| worker.address.clone()).collect(),
+            policy: operator.policy,
+        }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("{0}")]
+    Config(&'static str),
+    #[error("cannot listen on {address}: {source}")]
+    Listen { address: String, source: io::Error },
+    #[error(transparent)]
+    Disk(#[from] DiskError),
+    #[error("this node's {0} cannot be read; start it again on an empty disk")]
+    Damaged(&'static str),
+    #[error(transparent)]
+    Log(#[from] bulkhead_log::Error),
+    #[error("another control node has started with this operator's key, so this one stops")]
+    Replaced,
+}
+
+/// Runs the node until it is dropped or cannot go on. Stopping it at any moment is safe.
+pub async fn run(host: Host, config: Config, key: SecretKey) -> Result<Infallible, Error> {
+    run_watched(host, config, key, watch::Sender::default()).await
+}
+
+/// The same, with its status kept up to date in `status`.
+pub async fn run_watched(
+    host: Host,
+    config: Config,
+    key: SecretKey,
+    status: watch::Sender<Status>,
+) -> Result<Infallible, Error> {
+    let seat = Seat::new(host, config, key, status)?;
+    let mut vault = vault::Vault::open(&seat.host).await?;
+    let (mut door, log_links) = door::Door::open(&seat).await?;
+    let founded = founding::found(&seat, &mut vault, &mut door).await?;
+    node::Node::open(seat, vault, door, log_links, founded).await?.run().await
+}
+
+/// Who and where this node is.
+struct Seat {
+    host: Host,
+    config: Config,
+    key: SecretKey,
+    me: OperatorId,
+    committee: Committee,
+    status: watch::Sender<Status>,
+}
+
+impl Seat {
+    fn new(host: Host, config: Config, key: SecretKey, status: watch::Sender<Status>) -> Result<Self, Error> {
+        let roster = Roster::new(Digest::ZERO, config.cluster.keys())
+            .ok_or(Error::Config("the cluster file must list 4 or 7 operators, with different keys"))?;
+        let me = roster.operator(key.public()).ok_or(Error::Config("this key is not in the cluster file"))?;
+        if roster.operator(&config.admin).is_some() {
+            return Err(Error::Config("the administrator needs a key of its own, not an operator's"));
+        }
+        if config.policy.pulse_ms == 0 || config.policy.leader_slack_ms == 0 {
+            return Err(Error::Config("pulse_ms and leader_slack_ms must be at least 1"));
+        }
+        Ok(Self { host, config, key, me, committee: roster.committee(), status })
+    }
+
+    fn peers(&self) -> impl Iterator<Item = OperatorId> + Clone + use<> {
+        self.committee.peers(self.me)
+    }
+
+    fn pulse(&self) -> Duration {
+        Duration::from_millis(self.config.policy.pulse_ms)
+    }
+}

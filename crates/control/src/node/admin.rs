@@ -1,0 +1,107 @@
+//! What the administrator may ask.
+
+use super::{Node, publishing::Series};
+use crate::Error;
+use bulkhead_host::Sender;
+use bulkhead_primitives::{Time, Window, codec};
+use bulkhead_protocol::{
+    admin::{DeploymentStatus, PeerStatus, Reply, Request, Status},
+    ledger::Deployment,
+};
+
+const READERS_MAX: usize = 8;
+/// How many rounds that are not open yet can be closed in advance.
+const CLOSED_AHEAD_MAX: u64 = 16;
+
+impl Node {
+    pub(super) async fn obey(&mut self, request: Request, admin: Sender) -> Result<(), Error> {
+        let reply = match request {
+            Request::Status => Some(Reply::Status(self.status().into())),
+            Request::Genesis => Some(Reply::Genesis(self.genesis.clone())),
+            _ if !self.rejoin.is_caught_up() => None,
+            Request::Approve(motion) => self.approve(motion, &admin),
+            Request::Log { after } => { self.read_log(after, admin.clone()); None }
+            Request::Close(window) => self.close(window),
+            Request::Renew { epoch } => {
+                self.call_for_epoch(epoch);
+                Some(Reply::Status(self.status().into()))
+            }
+            Request::Drain { worker, drain } => {
+                self.drain(worker, drain).await?;
+                Some(Reply::Status(self.status().into()))
+            }
+        };
+        if let Some(reply) = reply { admin.send(codec::encode(&reply)); }
+        Ok(())
+    }
+
+    fn close(&mut self, window: Window) -> Option<Reply> {
+        let deployment = self.ledger.deployment(window.deployment)?;
+        let exists = window.stage < deployment.program.form.stages;
+        (exists && window.round < deployment.first_future_round() + CLOSED_AHEAD_MAX).then(|| {
+            self.workers.feed_close(window);
+            Reply::Closing(window)
+        })
+    }
+
+    async fn drain(&mut self, worker: String, drain: bool) -> Result<(), Error> {
+        let is_known = self.workers_status().iter().any(|known| known.address == worker);
+        let draining = &mut self.vault.contents.layout.draining;
+        let changed = if drain { is_known && draining.insert(worker) } else { draining.remove(&worker) };
+ if changed {
+            self.vault.save().await?;
+        }
+        Ok(())
+    }
+
+    fn read_log(&mut self, after: u64, admin: Sender) {
+        self.readers.retain(|reader| !reader.is_finished());
+        if self.readers.len() < READERS_MAX {
+            let history = self.log.history();
+            self.readers.push(self.seat.host.spawn(async move {
+                let finals = history.after(after).await.iter().map(codec::encode).collect();
+                admin.send(codec::encode(&Reply::Log { after, finals }));
+            }));
+        }
+    }
+
+    pub(super) fn status(&self) -> Status {
+        let log = self.log.status();
+        let peer = |peer: &bulkhead_log::PeerStatus| PeerStatus {
+            operator: peer.operator,
+            round_trip_us: peer.round_trip.map(|span| span.as_micros() as u64),
+            voting: peer.voting,
+            log_tip: peer.tip,
+        };
+        Status {
+            operator: Some(self.seat.me),
+            phase: self.phase(),
+            genesis: Some(*self.ledger.roster().genesis()),
+            epoch: self.ledger.epoch(),
+            seeds: self.epochs.held.keys().copied().collect(),
+            ceremony_awaits: self.epochs.awaited(),
+            leader: Some(bulkhead_log::leader(self.seat.committee, log.view)),
+            log_tip: log.tip,
+            log_view: log.view,
+            log_pending: log.pending_entries as u64,
+            peers: log.peers.iter().map(peer).collect(),
+            workers: self.workers_status(),
+            deployments: self.ledger.deployments().iter().map(|deployment| self.describe(deployment)).collect(),
+            motions: self.motions.status(),
+            named: self.ledger.named().iter().copied().collect(),
+            sent_bytes: self.seat.host.sent_bytes(),
+        }
+    }
+
+    fn describe(&self, deployment: &Deployment) -> DeploymentStatus {
+        let open = deployment.first_open();
+        DeploymentStatus {
+            id: deployment.id,
+            name: deployment.program.name.clone(),
+            open,
+            closes: Some(deployment.close_of(open)).filter(|close| *close != Time::NEVER).map(|close| close.unix_micros),
+            auctions: deployment.auctions(open.round).len() as u64,
+            published: self.series.get(&deployment.id).and_then(Series::published),
+        }
+    }
+}

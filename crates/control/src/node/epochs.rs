@@ -1,0 +1,204 @@
+//! Seeds after the first ceremony: renewing them, getting lost ones back, and erasing old ones.
+//!
+//! A ceremony for the next epoch starts when our seeds are old, when our administrator says so, or when
+//! t + 1 peers have started. It is tied to the control nodes' lives, and the log refuses its outcome after
+//! any of them has ended. So we sign once for each attempt, and may drop the seeds of the attempt before.
+//! While it cannot finish, the old epoch goes on.
+//!
+//! A seed counts only if it opens the log's commitment, whether it came from our disk or from a peer.
+
+use super::Node;
+use crate::{
+    Error,
+    ceremony::{Ceremony, Draw, HeldSeeds},
+    message::{Message, Part},
+};
+use bulkhead_primitives::{Digest, Epoch, OperatorId, Statement, Time};
+use bulkhead_protocol::{
+    genesis::{NewEpoch, Unanimous},
+    ledger::{Deployment, Entry, Ledger},
+};
+use bulkhead_sharing::{Holders, Seed, Seeds};
+use std::{collections::BTreeMap, time::Duration};
+
+pub(super) struct Epochs {
+    /// Complete, and checked against the log.
+    pub held: BTreeMap<Epoch, Seeds>,
+    /// When we first saw the log's epoch.
+    began: Time,
+    /// Since when no unpublished window has needed each of the epochs that we still hold.
+    unused_since: BTreeMap<Epoch, Time>,
+    /// The epoch that has been called for.
+    called: Option<Epoch>,
+    /// The attempt that each peer last took part in.
+    callers: BTreeMap<OperatorId, Digest>,
+    renewal: Option<Renewal>,
+}
+
+struct Renewal {
+    attempt: Digest,
+    ceremony: Ceremony,
+    /// What we signed, until it is submitted.
+    signed: Option<NewEpoch>,
+}
+
+impl Epochs {
+    pub fn new(now: Time) -> Self {
+        let (held, unused_since, callers) = Default::default();
+        Self { held, began: now, unused_since, called: None, callers, renewal: None }
+    }
+
+    pub fn awaited(&self) -> Option<Vec<OperatorId>> {
+        self.renewal.as_ref().map(|renewal| renewal.ceremony.awaited())
+    }
+}
+
+fn attempt(ledger: &Ledger) -> Digest {
+    Digest::of("ceremony attempt", &(ledger.epoch() + 1, ledger.control_lives()))
+}
+
+fn opens_commitment(ledger: &Ledger, epoch: Epoch, holders: Holders, seed: &Seed) -> bool {
+    let commitments = ledger.seed_commitments(epoch).unwrap_or_default();
+    let mut named = Holders::all(ledger.roster().committee()).zip(commitments);
+    named.any(|(name, commitment)| name == holders && *commitment == seed.commitment(epoch, holders))
+}
+
+impl Node {
+    pub(super) fn epoch_began(&mut self, epoch: Epoch) {
+        tracing::info!(path = "new-epoch", epoch, "the log has fixed new seeds");
+        (self.epochs.began, self.epochs.renewal) = (self.seat.host.now(), None);
+    }
+
+    pub(super) fn call_for_epoch(&mut self, epoch: Epoch) {
+        self.epochs.called = Some(epoch);
+        self.keep_renewing();
+    }
+
+    pub(super) fn keep_renewing(&mut self) {
+        self.join_renewal();
+        if let Some(Renewal { attempt, ceremony, .. }) = &self.epochs.renewal {
+            for peer in self.seat.peers() {
+                self.door.send(peer, &Message::Renewing { attempt: *attempt, part: ceremony.part_for(peer) });
+            }
+        }
+    }
+
+    /// Returns whether a ceremony has just begun.
+    fn join_renewal(&mut self) -> bool {
+        let (attempt, next, epochs) = (attempt(&self.ledger), self.ledger.epoch() + 1, &mut self.epochs);
+        let (committee, me, host) = (self.seat.committee, self.seat.me, &self.seat.host);
+        epochs.renewal.take_if(|renewal| renewal.attempt != attempt);
+        let is_old = host.now().since(epochs.began) >= Duration::from_secs(self.seat.config.policy.epoch_s);
+        if is_old || epochs.callers.values().filter(|theirs| **theirs == attempt).count() >= committee.witnesses() {
+            epochs.called = Some(next);
+        }
+        // Until the log has this life, an earlier one may have signed in this attempt.
+        let begins = epochs.renewal.is_none() && epochs.called == Some(next) && self.rejoin.is_recorded();
+        if begins {
+            let ceremony = Ceremony::new(committee, me, next, Draw::new(committee, me, &mut host.rng()));
+            epochs.renewal = Some(Renewal { attempt, ceremony, signed: None });
+        }
+        begins
+    }
+
+    pub(super) async fn hear_renewal(&mut self, from: OperatorId, attempt: Digest, part: Part) -> Result<(), Error> {
+        self.epochs.callers.insert(from, attempt);
+        let mut changed = self.join_renewal();
+        let Some(renewal) = self.epochs.renewal.as_mut().filter(|renewal| renewal.attempt == attempt) else {
+            return Ok(());
+        };
+        changed |= renewal.ceremony.hear(from, part);
+        if let Some(outcome) = renewal.ceremony.outcome() {
+            let (epoch, roster) = (self.ledger.epoch() + 1, self.ledger.roster().clone());
+            self.vault.contents.seeds.insert(epoch, outcome.seeds.clone());
+            self.vault.save().await?;
+            let statement = NewEpoch { epoch, lives: self.ledger.control_lives(), seeds: outcome.commitments };
+            let digest = statement.digest(roster.genesis());
+            renewal.ceremony.signed(outcome.seeds, roster, digest, self.seat.key.sign(&digest));
+            (renewal.signed, changed) = (Some(statement), true);
+        }
+        if let Some(signatures) = renewal.ceremony.signatures()
+            && let Some(statement) = renewal.signed.take()
+        {
+            self.submit(&Entry::Epoch(Unanimous { statement, signatures }));
+        }
+        if changed {
+            self.keep_renewing();
+        }
+        Ok(())
+    }
+
+    /// A window needs its own epoch, and that of the window before, whose carried secrets it opens.
+    fn oldest_needed_epoch(&self) -> Epoch {
+        let needs = |deployment: &Deployment| {
+            let next = self.unpublished(deployment);
+            let previous = next.previous(deployment.program.form.stages).unwrap_or(next);
+            (next.round < deployment.first_future_round()).then(|| deployment.epoch_of(previous.round))
+        };
+        self.ledger.deployments().iter().filter_map(needs).min().unwrap_or(self.ledger.epoch())
+    }
+
+    pub(super) fn missing_epochs(&self) -> impl Iterator<Item = Epoch> {
+        (self.oldest_needed_epoch()..=self.ledger.epoch()).filter(|epoch| !self.epochs.held.contains_key(epoch))
+    }
+
+    /// Puts the vault's seeds to use once the log vouches for them, and erases those that have served.
+    pub(super) async fn keep_seeds(&mut self) -> Result<(), Error> {
+        for (&epoch, seeds) in self.vault.contents.seeds.range(..=self.ledger.epoch()) {
+            if !self.epochs.held.contains_key(&epoch)
+                && let Some(seeds) = self.complete(epoch, seeds)
+            {
+                self.workers.feed_seeds(&seeds);
+                self.epochs.held.insert(epoch, seeds);
+            }
+        }
+        let (now, needed) = (self.seat.host.now(), self.oldest_needed_epoch());
+        let keep_for = Duration::from_secs(self.seat.config.policy.old_seeds_s);
+        let mut expired: Vec<Epoch> = self.vault.contents.seeds.range(..needed).map(|(epoch, _)| *epoch).collect();
+        expired.retain(|&epoch| now.since(*self.epochs.unused_since.entry(epoch).or_insert(now)) >= keep_for);
+        for epoch in expired {
+            self.vault.contents.seeds.remove(&epoch);
+            self.vault.save().await?;
+            self.epochs.held.remove(&epoch);
+            self.epochs.unused_since.remove(&epoch);
+            self.workers.feed_erasure(epoch);
+            tracing::info!(path = "seeds-erased", epoch, "erased old seeds");
+        }
+        Ok(())
+    }
+
+    fn complete(&self, epoch: Epoch, seeds: &HeldSeeds) -> Option<Seeds> {
+        let sound = seeds.iter().filter(|(holders, seed)| opens_commitment(&self.ledger, epoch, **holders, seed));
+        let sound = sound.map(|(holders, seed)| (*holders, seed.clone()));
+        Seeds::new(*self.ledger.roster().genesis(), self.seat.committee, self.seat.me, epoch, sound).ok()
+    }
+
+    pub(super) fn ask_for_seeds(&self) {
+        const AT_ONCE_MAX: usize = 8;
+        self.missing_epochs().take(AT_ONCE_MAX).for_each(|epoch| self.door.broadcast(&Message::WantSeeds(epoch)));
+    }
+
+    /// A peer gets only the seeds of which it is a holder.
+    pub(super) fn lend_seeds(&self, to: OperatorId, epoch: Epoch) {
+        if let Some(held) = self.epochs.held.get(&epoch) {
+            let shared = held.iter().filter(|(holders, _)| holders.contains(to));
+            let seeds = shared.map(|(holders, seed)| (holders, seed.clone())).collect();
+            self.door.send(to, &Message::Seeds { epoch, seeds });
+        }
+    }
+
+    pub(super) async fn take_seeds(&mut self, epoch: Epoch, mut seeds: Vec<(Holders, Seed)>) -> Result<(), Error> {
+        if !self.missing_epochs().any(|missing| missing == epoch) {
+            return Ok(());
+        }
+        seeds.truncate(Holders::including(self.seat.committee, self.seat.me).count());
+        seeds.retain(|(holders, seed)| holders.contains(self.seat.me) && opens_commitment(&self.ledger, epoch, *holders, seed));
+        self.vault.contents.seeds.entry(epoch).or_default().extend(seeds);
+        if self.complete(epoch, &self.vault.contents.seeds[&epoch]).is_some() {
+            self.vault.save().await?;
+            tracing::info!(path = "seeds-recovered", epoch, "has its seeds back");
+            self.keep_seeds().await?;
+        }
+        Ok(())
+    }
+}

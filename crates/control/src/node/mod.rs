@@ -1,0 +1,207 @@
+//! A control node that has a genesis: one task, which takes what the log delivers and whoever calls.
+
+mod admin;
+mod epochs;
+mod motions;
+mod publishing;
+mod rejoining;
+mod workers;
+
+use crate::{
+    Error, Seat,
+    chronicle::Chronicle,
+    door::{Door, Visit},
+    founding::Founded,
+    message::{Message, Standing},
+    vault::Vault,
+};
+use bulkhead_host::{Inbox, Mesh, Task};
+use bulkhead_log::{Final, Log, Timing};
+use bulkhead_primitives::{DeploymentId, OperatorId, Signed, Statement, Time, codec};
+use bulkhead_protocol::{
+    genesis::{Genesis, Unanimous},
+    ledger::{Entry, Ledger},
+};
+use epochs::Epochs;
+use motions::Motions;
+use publishing::Series;
+use rejoining::Rejoin;
+use std::{collections::BTreeMap, convert::Infallible, time::Duration};
+use workers::Workers;
+
+pub(crate) struct Node {
+    seat: Seat,
+    vault: Vault,
+    door: Door,
+    log: Log,
+    genesis: Unanimous<Genesis>,
+    ledger: Ledger,
+    rejoin: Rejoin,
+    epochs: Epochs,
+    motions: Motions,
+    workers: Workers,
+    series: BTreeMap<DeploymentId, Series>,
+    /// What each peer last said of its deployments, and when.
+    standings: BTreeMap<OperatorId, (Time, Vec<Standing>)>,
+    /// Reads of the log for the administrator.
+    readers: Vec<Task>,
+}
+
+impl Node {
+    pub async fn open(
+        seat: Seat,
+        vault: Vault,
+        door: Door,
+        log_links: (Mesh, Inbox),
+        founded: Founded,
+    ) -> Result<Self, Error> {
+        let mut ledger = Ledger::new(founded.genesis.statement.clone()).ok_or(Error::Damaged("genesis"))?;
+        let chronicles = Chronicle::open_all(&seat.host).await?;
+        let series: BTreeMap<_, _> = chronicles.into_iter().map(|(id, chronicle)| (id, Series::new(chronicle))).collect();
+        let timing = Timing { slack: Duration::from_millis(seat.config.policy.leader_slack_ms), pulse: seat.pulse() };
+        let config = bulkhead_log::Config { roster: ledger.roster().clone(), me: seat.me, key: seat.key.clone(), timing };
+        let mut replayed = 0;
+        let replay = |stored: &Final| {
+            replayed = stored.view();
+            for entry in entries(stored) {
+                ledger.apply(&entry).ok();
+            }
+            series.values().for_each(|series| series.trim(&mut ledger));
+        };
+        let log = Log::open(&seat.host, config, log_links, replay).await?;
+        if founded.first_life {
+            log.vote();
+        }
+        let mut node = Self {
+            rejoin: Rejoin::new(&seat.host, founded.first_life, replayed),
+            epochs: Epochs::new(seat.host.now()),
+            motions: Motions::default(),
+            workers: Workers::new(&seat, &vault.contents.layout),
+            genesis: founded.genesis,
+            standings: BTreeMap::new(),
+            readers: Vec::new(),
+            seat,
+            vault,
+            door,
+            log,
+            ledger,
+            series,
+        };
+        node.open_series();
+        founded.workers.into_values().for_each(|link| node.welcome(link));
+        Ok(node)
+    }
+
+    pub async fn run(mut self) -> Result<Infallible, Error> {
+        let mut beat = self.seat.host.sleep(Duration::ZERO);
+        loop {
+            tokio::select! {
+                biased;
+                () = &mut beat => {
+                    beat = self.seat.host.sleep(self.seat.pulse());
+                    self.beat().await?;
+                }
+                delivered = self.log.next() => self.apply(&delivered?).await?,
+                (digest, verdict) = self.motions.next_verdict() => self.judged(digest, verdict),
+                visit = self.door.next() => self.receive(visit).await?,
+            }
+            self.keep_rejoining().await?;
+        }
+    }
+
+    async fn apply(&mut self, delivered: &Final) -> Result<(), Error> {
+        self.rejoin.applied(delivered.view());
+        for entry in entries(delivered) {
+            if let Err(rejection) = self.ledger.apply(&entry) {
+                tracing::debug!(view = delivered.view(), %rejection, "an entry has no effect");
+                continue;
+            }
+            self.workers.feed_entry(&entry);
+            match &entry {
+                Entry::Incarnation(incarnation) => self.incarnated(incarnation).await?,
+                Entry::Motion(_) => self.open_series(),
+                Entry::Epoch(new) => self.epoch_began(new.statement.epoch),
+                _ => {}
+            }
+        }
+        self.press_motions();
+        self.place_new_shards().await?;
+        self.keep_seeds().await?;
+        self.publish_all().await
+    }
+
+    async fn receive(&mut self, visit: Visit) -> Result<(), Error> {
+        match visit {
+            Visit::Peer(from, message) => self.hear(from, *message).await?,
+            Visit::Connected(peer) => self.door.send(peer, &self.standing()),
+            Visit::Admin(request, admin) => self.obey(request, admin).await?,
+            Visit::Worker(link) => self.welcome(link),
+            Visit::Report(link, report) => self.take_report(link, report).await?,
+        }
+        Ok(())
+    }
+
+    async fn hear(&mut self, from: OperatorId, message: Message) -> Result<(), Error> {
+        match message {
+            Message::Founding(_) => self.door.send(from, &Message::Founded(self.genesis.clone())),
+            Message::Founded(_) => {}
+            Message::Renewing { attempt, part } => self.hear_renewal(from, attempt, part).await?,
+            Message::WantSeeds(epoch) => self.lend_seeds(from, epoch),
+            Message::Seeds { epoch, seeds } => self.take_seeds(epoch, seeds).await?,
+            Message::Approvals(approvals) => self.hear_approvals(from, approvals),
+            Message::Cleared(certificate) => self.hear_cleared(certificate).await?,
+            Message::Head(vote) => self.hear_head(from, vote).await?,
+            Message::WantPublished(window) => self.supply_published(from, window).await?,
+            Message::Published(windows) => self.adopt_published(from, windows).await?,
+            Message::Standing(standings) => self.hear_standing(from, standings),
+        }
+        Ok(())
+    }
+
+    /// Repeats whatever may have been lost, and does what time has made due.
+    async fn beat(&mut self) -> Result<(), Error> {
+        self.door.broadcast(&self.standing());
+        self.repeat_approvals();
+        self.repeat_results();
+        self.keep_seeds().await?;
+        self.ask_for_seeds();
+        self.keep_renewing();
+        self.tend_workers().await?;
+        self.seat.status.send_replace(self.status());
+        Ok(())
+    }
+
+    fn standing(&self) -> Message {
+        let standing = |deployment| {
+            let (routes, serving) = self.routes(deployment);
+            Standing { unpublished: self.unpublished(deployment), routes, serving }
+        };
+        Message::Standing(self.ledger.deployments().iter().map(standing).collect())
+    }
+
+    fn hear_standing(&mut self, from: OperatorId, standings: Vec<Standing>) {
+        let old = self.standings.remove(&from).unwrap_or_default().1;
+        for (index, (deployment, standing)) in self.ledger.deployments().iter().zip(&standings).enumerate() {
+            if standing.unpublished > self.unpublished(deployment) {
+                self.door.send(from, &Message::WantPublished(self.unpublished(deployment)));
+            }
+            if old.get(index).is_none_or(|old| old.routes != standing.routes) {
+                self.workers.feed_routes(from, deployment, &standing.routes);
+            }
+        }
+        self.standings.insert(from, (self.seat.host.now(), standings));
+    }
+
+    fn sign<T: Statement>(&self, statement: T) -> Signed<T> {
+        Signed::new(statement, self.ledger.roster(), self.seat.me, &self.seat.key)
+    }
+
+    fn submit(&self, entry: &Entry) {
+        self.log.submit(codec::encode(entry));
+    }
+}
+
+/// A cheater can put any bytes in the log. Those that are no entry have no effect.
+fn entries(delivered: &Final) -> impl Iterator<Item = Entry> {
+    delivered.entries().filter_map(|bytes| codec::decode(bytes).ok())
+}

@@ -1,0 +1,188 @@
+//! Gathering five operators' approval of a motion.
+//!
+//! A node signs only what its own administrator has handed it, and a program only after compiling and
+//! checking it itself. Peers exchange signatures and never motions, so no peer can make a node compile or
+//! store anything. Approvals live in memory: after a restart the administrator approves again.
+
+use super::Node;
+use crate::message::Message;
+use bulkhead_host::{Sender, Task};
+use bulkhead_primitives::{Certificate, Digest, OperatorId, Signature, Statement, codec};
+use bulkhead_protocol::{
+    admin::{MOTION_BYTES_MAX, Reply},
+    ledger::{Entry, Rejection},
+    motion::Motion,
+};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    future::poll_fn,
+    pin::Pin,
+    task::Poll,
+};
+
+const PENDING_MAX: usize = 1024;
+const LISTENERS_MAX: usize = 8;
+/// Any five approvals make a certificate, and each would take its own room in the log. So the lowest
+/// numbered of the five submits at once, and the others only after this many beats.
+const BEATS_OF_DEFERENCE: u8 = 2;
+
+type Verdict = Result<(), String>;
+
+#[derive(Default)]
+pub(super) struct Motions {
+    pending: BTreeMap<Digest, Pending>,
+    /// Each peer's latest approvals, unchecked, oldest first.
+    heard: BTreeMap<OperatorId, VecDeque<(Digest, Signature)>>,
+}
+
+struct Pending {
+    motion: Motion,
+    listeners: VecDeque<Sender>,
+    /// We have not signed while this runs.
+    check: Option<Task<Verdict>>,
+    /// Checked.
+    approvals: BTreeMap<OperatorId, Signature>,
+    /// Beats since it had a quorum and its turn had come.
+    ripe_beats: u8,
+    submitted: bool,
+}
+
+impl Pending {
+    fn tell(&self, reply: &Reply) {
+        for listener in &self.listeners {
+            listener.send(codec::encode(reply));
+        }
+    }
+
+    fn decline(&self, reason: String) {
+        self.tell(&Reply::Declined { serial: self.motion.serial, reason });
+    }
+}
+
+impl Motions {
+    /// Cancelling this loses nothing.
+    pub async fn next_verdict(&mut self) -> (Digest, Verdict) {
+        poll_fn(|context| {
+            for (digest, pending) in &mut self.pending {
+                if let Some(Poll::Ready(verdict)) = pending.check.as_mut().map(|check| Pin::new(check).poll(context)) {
+                    pending.check = None;
+                    return Poll::Ready((*digest, verdict));
+                }
+            }
+            Poll::Pending
+        })
+        .await
+    }
+
+    pub fn status(&self) -> Vec<(u64, Vec<OperatorId>)> {
+        self.pending.values().map(|pending| (pending.motion.serial, pending.approvals.keys().copied().collect())).collect()
+    }
+}
+
+fn check(motion: &Motion) -> Verdict {
+    if codec::encode(motion).len() > MOTION_BYTES_MAX {
+        return Err(format!("a motion may have {MOTION_BYTES_MAX} bytes at most; split it"));
+    }
+    Ok(())
+}
+
+impl Node {
+    /// Gives the answer if there is one already.
+    pub(super) fn approve(&mut self, motion: Motion, admin: &Sender) -> Option<Reply> {
+        let (digest, serial) = (motion.digest(self.ledger.roster().genesis()), motion.serial);
+        if self.ledger.has_enacted(&digest) {
+            return Some(Reply::Enacted { serial });
+        }
+        if self.motions.pending.len() == PENDING_MAX && !self.motions.pending.contains_key(&digest) {
+            return Some(Reply::Declined { serial, reason: "too many motions are waiting already".into() });
+        }
+        let pending = self.motions.pending.entry(digest).or_insert_with(|| {
+            let copy = motion.clone();
+            let (listeners, approvals) = Default::default();
+            let check = Some(self.seat.host.compute(move || check(&copy)));
+            Pending { motion, listeners, check, approvals, ripe_beats: 0, submitted: false }
+        });
+        pending.listeners.push_front(admin.clone());
+        pending.listeners.truncate(LISTENERS_MAX);
+        None
+    }
+
+    pub(super) fn judged(&mut self, digest: Digest, verdict: Verdict) {
+        let Some(mut pending) = self.motions.pending.remove(&digest) else { return };
+        let verdict = verdict.and_then(|()| match self.ledger.allows_change(&pending.motion.change) {
+            Err(Rejection::Invalid(reason)) => Err(reason.into()),
+            _ => Ok(()),
+        });
+        if let Err(reason) = verdict {
+            return pending.decline(reason);
+        }
+        let signature = self.seat.key.sign(&digest);
+        pending.approvals.insert(self.seat.me, signature);
+        self.door.broadcast(&Message::Approvals(vec![(digest, signature)]));
+        for (&peer, heard) in &self.motions.heard {
+            let theirs = heard.iter().rev().find(|(other, _)| *other == digest).map(|(_, signature)| (peer, *signature));
+            pending.approvals.extend(theirs.filter(|(_, signature)| self.ledger.roster().verify(peer, &digest, signature)));
+        }
+        self.motions.pending.insert(digest, pending);
+        self.press_motions();
+    }
+
+    pub(super) fn hear_approvals(&mut self, from: OperatorId, approvals: Vec<(Digest, Signature)>) {
+        let (heard, mut news) = (self.motions.heard.entry(from).or_default(), false);
+        for (digest, signature) in approvals.into_iter().take(PENDING_MAX) {
+            match self.motions.pending.get_mut(&digest) {
+                Some(pending) if pending.approvals.contains_key(&from) => {}
+                Some(pending) if self.ledger.roster().verify(from, &digest, &signature) => {
+                    pending.approvals.insert(from, signature);
+                    news = true;
+                }
+                Some(_) => break,
+                None => heard.push_back((digest, signature)),
+            }
+        }
+        heard.drain(..heard.len().saturating_sub(PENDING_MAX));
+        if news {
+            self.press_motions();
+        }
+    }
+
+    /// Answers for the motions whose fate is settled, and submits those that are ready.
+    pub(super) fn press_motions(&mut self) {
+        let (ledger, me, quorum) = (&self.ledger, self.seat.me, self.seat.committee.quorum());
+        self.motions.pending.retain(|digest, pending| {
+            if ledger.has_enacted(digest) {
+                pending.tell(&Reply::Enacted { serial: pending.motion.serial });
+                return false;
+            }
+            match ledger.allows_change(&pending.motion.change) {
+                Err(Rejection::Invalid(reason)) => {
+                    pending.decline(reason.into());
+                    return false;
+                }
+                Ok(()) if pending.check.is_none() && !pending.submitted && pending.approvals.len() >= quorum => {}
+                _ => return true,
+            }
+            if pending.approvals.keys().next() == Some(&me) || pending.ripe_beats >= BEATS_OF_DEFERENCE {
+                let signatures = pending.approvals.iter().take(quorum).map(|(signer, signature)| (*signer, *signature));
+                let certificate = Certificate { statement: pending.motion.clone(), signatures: signatures.collect() };
+                self.log.submit(codec::encode(&Entry::Motion(certificate)));
+                pending.submitted = true;
+            }
+            true
+        });
+    }
+
+    pub(super) fn repeat_approvals(&mut self) {
+        let mut ours = Vec::new();
+        for (digest, pending) in &mut self.motions.pending {
+            let is_ripe = pending.approvals.len() >= self.seat.committee.quorum()
+                && self.ledger.allows_change(&pending.motion.change).is_ok();
+            pending.ripe_beats = pending.ripe_beats.saturating_add(is_ripe.into());
+            ours.extend(pending.approvals.get(&self.seat.me).map(|signature| (*digest, *signature)));
+        }
+        if !ours.is_empty() {
+            self.door.broadcast(&Message::Approvals(ours));
+            self.press_motions();
+        }
+    }
+}

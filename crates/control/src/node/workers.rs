@@ -1,0 +1,341 @@
+//! This operator's workers: who is there, what each is told, and what it reports.
+//!
+//! A worker is fed only once the control node has caught up. Its feed starts with all that it needs, so a
+//! broken link loses nothing.
+
+use super::Node;
+use crate::{
+    Error, Seat,
+    door::WorkerLink,
+    message::Published,
+    placement::{Health, Layout, Mover, Post, Survey},
+};
+use bulkhead_host::Sender;
+use bulkhead_primitives::{Digest, Epoch, OperatorId, Time, Window, codec};
+use bulkhead_protocol::{
+    admin::WorkerStatus,
+    feed::{Counters, Feed, Report},
+    ledger::{Deployment, Entry, Stand},
+};
+use bulkhead_sharing::Seeds;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+/// Workers report once a second, from when their feed starts.
+const SILENCE_MAX: Duration = Duration::from_secs(3);
+const ADDRESS_BYTES_MAX: usize = 260;
+
+pub(super) struct Workers {
+    /// The configured ones first, in their order.
+    all: Vec<Worker>,
+    /// How many deployments have been looked at for shards to place.
+    deployments_placed: usize,
+    /// The shards that no process has ever served, each with the one process that has been told to, if any.
+    fresh: BTreeMap<Post, Option<Digest>>,
+    /// Closed by the administrator, and not yet agreed.
+    closed: BTreeSet<Window>,
+    mover: Mover,
+    /// When we last looked the workers over.
+    tended: Time,
+}
+
+struct Worker {
+    address: String,
+    link: Option<Feeding>,
+    heard: Time,
+    serving: BTreeSet<Post>,
+    counters: Counters,
+}
+
+struct Feeding {
+    number: u64,
+    process: Digest,
+    sender: Sender,
+    sequence: u64,
+    started: bool,
+}
+
+impl Feeding {
+    fn send(&mut self, feed: &Feed) {
+        self.sender.send(codec::encode(&(self.sequence, feed)));
+        self.sequence += 1;
+    }
+}
+
+impl Worker {
+    fn is_alive(&self, now: Time) -> bool {
+        self.link.as_ref().is_some_and(|link| !link.started || now.since(self.heard) < SILENCE_MAX)
+    }
+
+    fn fed(&mut self) -> Option<&mut Feeding> {
+        self.link.as_mut().filter(|link| link.started)
+    }
+}
+
+fn posts(deployment: &Deployment) -> impl Iterator<Item = Post> + use<> {
+    let id = deployment.id;
+    (0..deployment.program.shards).map(move |index| (id, index))
+}
+
+/// `None` if a peer's routes are not fit to pass on.
+fn routes_feed(operator: OperatorId, deployment: &Deployment, routes: &[String]) -> Option<Feed> {
+    let fit = routes.len() == usize::from(deployment.program.shards)
+        && routes.iter().all(|address| (1..=ADDRESS_BYTES_MAX).contains(&address.len()));
+    fit.then(|| Feed::Routes { operator, deployment: deployment.id, workers: routes.to_vec() })
+}
+
+fn seeds_feed(seeds: &Seeds) -> Feed {
+    Feed::Seeds { epoch: seeds.epoch(), seeds: codec::encode(seeds) }
+}
+
+impl Workers {
+    pub fn new(seat: &Seat, layout: &Layout) -> Self {
+        let (fresh, closed) = Default::default();
+        let (mover, tended) = (Mover::new(5 * seat.pulse()), seat.host.now());
+        let mut workers = Self { all: Vec::new(), deployments_placed: 0, fresh, closed, mover, tended };
+        for address in seat.config.workers.iter().chain(layout.homes.values()) {
+            workers.enrol(address, tended);
+        }
+        workers
+    }
+
+    fn enrol(&mut self, address: &str, now: Time) -> usize {
+        self.all.iter().position(|worker| worker.address == address).unwrap_or_else(|| {
+            let (serving, counters) = Default::default();
+            self.all.push(Worker { address: address.into(), link: None, heard: now, serving, counters });
+            self.all.len() - 1
+        })
+    }
+
+    fn feed(&mut self, feed: &Feed) {
+        self.all.iter_mut().filter_map(Worker::fed).for_each(|link| link.send(feed));
+    }
+
+    pub fn feed_entry(&mut self, entry: &Entry) {
+        self.feed(&Feed::Entry(entry.clone()));
+    }
+
+    pub fn feed_seeds(&mut self, seeds: &Seeds) {
+        self.feed(&seeds_feed(seeds));
+    }
+
+    pub fn feed_erasure(&mut self, epoch: Epoch) {
+        self.feed(&Feed::Erase { epoch });
+    }
+
+    pub fn feed_routes(&mut self, operator: OperatorId, deployment: &Deployment, routes: &[String]) {
+        routes_feed(operator, deployment, routes).iter().for_each(|feed| self.feed(feed));
+    }
+
+    pub fn feed_close(&mut self, window: Window) {
+        if self.closed.insert(window) {
+            self.feed(&Feed::Close(window));
+        }
+    }
+
+    pub fn feed_published(&mut self, layout: &Layout, published: &Published) {
+        let (id, publication) = (published.head.statement.window.deployment, published.publications());
+        for (&(_, index), home) in layout.homes.range((id, 0)..=(id, u16::MAX)) {
+            let link = self.all.iter_mut().find(|worker| worker.address == *home).and_then(Worker::fed);
+            if let (Some(link), Some(publication)) = (link, publication(index)) {
+                link.send(&Feed::Published(publication.into()));
+            }
+        }
+    }
+
+    /// Tells one worker whether a shard is its own.
+    fn assign(&mut self, worker: usize, post: Post, layout: &Layout) {
+        let (worker, (deployment, index)) = (&mut self.all[worker], post);
+        let is_home = layout.homes.get(&post) == Some(&worker.address);
+        let Some(link) = worker.fed() else { return };
+        if !is_home {
+            return link.send(&Feed::Release { deployment, index });
+        }
+        let fresh = self.fresh.get_mut(&post).is_some_and(|first| *first.get_or_insert(link.process) == link.process);
+        if !fresh {
+            self.fresh.remove(&post);
+        }
+        link.send(&Feed::Assign { deployment, index, fresh });
+    }
+
+    fn health(&self, now: Time, lost_after: Duration) -> Vec<(&str, Health)> {
+        let health = |worker: &Worker| match now.since(worker.heard) {
+            _ if worker.is_alive(now) => Health::Alive,
+            silence if silence < lost_after.max(2 * SILENCE_MAX) => Health::Awaited,
+            _ => Health::Lost,
+        };
+        self.all.iter().map(|worker| (&*worker.address, health(worker))).collect()
+    }
+}
+
+impl Node {
+    pub(super) fn welcome(&mut self, WorkerLink { number, address, process, sender }: WorkerLink) {
+        let now = self.seat.host.now();
+        let index = self.workers.enrol(&address, now);
+        let worker = &mut self.workers.all[index];
+        // A process that has been replaced may still be calling, but a link that came later always wins.
+        if worker.link.as_ref().is_none_or(|link| link.number < number) {
+            tracing::info!(address, "a worker has connected");
+            worker.link = Some(Feeding { number, process, sender, sequence: 0, started: false });
+            (worker.heard, worker.serving) = (now, BTreeSet::new());
+            self.start_feeding();
+        }
+    }
+
+    pub(super) fn start_feeding(&mut self) {
+        for index in 0..self.workers.all.len() {
+            let link = self.workers.all[index].link.as_ref();
+            if self.rejoin.is_caught_up() && link.is_some_and(|link| !link.started) {
+                self.start_feed(index);
+            }
+        }
+    }
+
+    fn start_feed(&mut self, index: usize) {
+        let mut opening = vec![Feed::Start { me: self.seat.me, ledger: self.ledger.snapshot().clone().into() }];
+        opening.extend(self.epochs.held.values().map(seeds_feed));
+        opening.extend(self.ledger.deployments().iter().flat_map(|deployment| self.all_routes(deployment)));
+        self.workers.all[index].heard = self.seat.host.now();
+        let Some(link) = &mut self.workers.all[index].link else { return };
+        link.started = true;
+        opening.iter().for_each(|feed| link.send(feed));
+        for post in self.ledger.deployments().iter().flat_map(posts) {
+            self.workers.assign(index, post, &self.vault.contents.layout);
+        }
+        if let Some(link) = self.workers.all[index].fed() {
+            self.workers.closed.iter().for_each(|window| link.send(&Feed::Close(*window)));
+        }
+    }
+
+    fn all_routes(&self, deployment: &Deployment) -> Vec<Feed> {
+        let theirs = self.standings.iter().filter_map(|(peer, (_, standings))| {
+            routes_feed(*peer, deployment, &standings.get(deployment.id as usize)?.routes)
+        });
+        theirs.chain(routes_feed(self.seat.me, deployment, &self.routes(deployment).0)).collect()
+    }
+
+    /// For each shard: its worker's address, and whether peers can count on it.
+    pub(super) fn routes(&self, deployment: &Deployment) -> (Vec<String>, Vec<bool>) {
+        let now = self.seat.host.now();
+        let route = |post| {
+            let home = self.vault.contents.layout.homes.get(&post).cloned().unwrap_or_default();
+            let serves = |worker: &Worker| worker.address == home && worker.is_alive(now) && worker.serving.contains(&post);
+            let serving = self.workers.all.iter().any(serves) && !self.workers.mover.is_leaving(post);
+            (home, serving)
+        };
+        posts(deployment).map(route).unzip()
+    }
+
+    pub(super) async fn take_report(&mut self, number: u64, report: Option<Report>) -> Result<(), Error> {
+        let is_sender = |worker: &Worker| worker.link.as_ref().is_some_and(|link| link.number == number);
+        let Some(index) = self.workers.all.iter().position(is_sender) else { return Ok(()) };
+        let worker = &mut self.workers.all[index];
+        worker.heard = self.seat.host.now();
+        match report {
+            None => worker.link = None,
+            Some(Report::Hello { .. }) => {}
+            Some(Report::Alive(counters)) => worker.counters = counters,
+            Some(Report::Serving(posts)) => worker.serving = posts.into_iter().collect(),
+            Some(Report::Submit(entry)) if self.ledger.allows(&entry).is_ok() => self.submit(&entry),
+            Some(Report::Submit(_)) => {}
+            Some(Report::Cleared(certificate)) => self.take_cleared(certificate).await?,
+            Some(Report::WantPublished { from, index: shard }) => {
+                let publications = self.publications(from, shard).await?;
+                if let Some(link) = self.workers.all[index].fed() {
+                    publications.into_iter().for_each(|publication| link.send(&Feed::Published(publication.into())));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Finds homes for the shards of new deployments, and for any that found none before.
+    pub(super) async fn place_new_shards(&mut self) -> Result<(), Error> {
+        let deployments = self.ledger.deployments();
+        for (number, deployment) in deployments.iter().enumerate().skip(self.workers.deployments_placed) {
+            self.workers.fresh.extend(posts(deployment).filter(|_| self.rejoin.predates(number)).map(|post| (post, None)));
+        }
+        self.workers.deployments_placed = deployments.len();
+        let (now, layout) = (self.seat.host.now(), &mut self.vault.contents.layout);
+        let mut homeless: Vec<Post> = deployments.iter().flat_map(posts).filter(|post| !layout.homes.contains_key(post)).collect();
+        let workers = self.workers.health(now, Duration::from_millis(self.seat.config.policy.worker_lost_ms));
+        homeless.retain(|&post| layout.settle(post, &Survey { now, workers: &workers, may_move: &|_| true }));
+        self.announce_homes(&homeless).await
+    }
+
+    async fn announce_homes(&mut self, changed: &[Post]) -> Result<(), Error> {
+        if changed.is_empty() {
+            return Ok(());
+        }
+        self.vault.save().await?;
+        self.door.broadcast(&self.standing());
+        for deployment in self.ledger.deployments().iter().filter(|deployment| changed.iter().any(|post| post.0 == deployment.id)) {
+            self.all_routes(deployment).iter().for_each(|feed| self.workers.feed(feed));
+        }
+        for worker in 0..self.workers.all.len() {
+            changed.iter().for_each(|&post| self.workers.assign(worker, post, &self.vault.contents.layout));
+        }
+        Ok(())
+    }
+
+    pub(super) async fn tend_workers(&mut self) -> Result<(), Error> {
+        let now = self.seat.host.now();
+        // If it is we who stood still, or our clock that jumped, the workers' silence means nothing.
+        let last = std::mem::replace(&mut self.workers.tended, now);
+        if now < last || now.since(last) > SILENCE_MAX + self.seat.pulse() {
+            self.workers.all.iter_mut().for_each(|worker| worker.heard = now);
+        }
+        self.workers.all.iter_mut().filter_map(|worker| worker.link.as_mut()).for_each(|link| link.send(&Feed::Tick));
+        let is_open = |window: &Window| {
+            let stand = self.ledger.deployment(window.deployment).map(|deployment| deployment.stand(*window));
+            matches!(stand, Some(Stand::Open | Stand::Future))
+        };
+        self.workers.closed.retain(is_open);
+        self.place_new_shards().await?;
+        if !self.rejoin.is_caught_up() {
+            return Ok(());
+        }
+        let moved = self.move_shards(now);
+        for post in &moved {
+            let to = &self.vault.contents.layout.homes[post];
+            tracing::info!(path = "shard-moved", deployment = post.0, shard = post.1, to, "a shard has moved");
+            if self.workers.fresh.get(post) != Some(&None) {
+                self.workers.fresh.remove(post);
+            }
+        }
+        self.announce_homes(&moved).await
+    }
+
+    fn move_shards(&mut self, now: Time) -> Vec<Post> {
+        let health = self.workers.health(now, Duration::from_millis(self.seat.config.policy.worker_lost_ms));
+        let health: Vec<_> = health.into_iter().map(|(address, health)| (address.to_owned(), health)).collect();
+        let workers: Vec<_> = health.iter().map(|(address, health)| (&**address, *health)).collect();
+        let (recent, quorum) = (4 * self.seat.pulse(), self.seat.committee.quorum());
+        let may_move = |post: Post| {
+            let standings = self.standings.values().filter(|(heard, _)| now.since(*heard) <= recent);
+            let says = standings.filter_map(|(_, standings)| standings.get(post.0 as usize)?.serving.get(usize::from(post.1)));
+            self.workers.fresh.get(&post) == Some(&None) || says.filter(|serving| **serving).count() >= quorum
+        };
+        let survey = Survey { now, workers: &workers, may_move: &may_move };
+        self.workers.mover.step(&mut self.vault.contents.layout, &survey, &mut self.seat.host.rng())
+    }
+
+    pub(super) fn workers_status(&self) -> Vec<WorkerStatus> {
+        let (now, layout) = (self.seat.host.now(), &self.vault.contents.layout);
+        let describe = |worker: &Worker| {
+            let shards: Vec<Post> = layout.homes.iter().filter(|(_, home)| **home == worker.address).map(|(post, _)| *post).collect();
+            let alive = worker.is_alive(now);
+            WorkerStatus {
+                address: worker.address.clone(),
+                alive,
+                draining: layout.draining.contains(&worker.address),
+                serving: shards.iter().filter(|post| alive && worker.serving.contains(post)).count() as u64,
+                shards,
+                counters: worker.counters,
+            }
+        };
+        self.workers.all.iter().map(describe).collect()
+    }
+}

@@ -1,0 +1,70 @@
+//! The little that a control node keeps besides the log and the results.
+//!
+//! Each change writes it all to a new journal and destroys the old one, which is how seeds are erased.
+
+use crate::{
+    Error,
+    ceremony::{Draw, HeldSeeds, Outcome},
+    placement::Layout,
+};
+use bulkhead_host::Host;
+use bulkhead_primitives::{Epoch, codec};
+use bulkhead_protocol::{
+    genesis::{Genesis, Unanimous},
+    incarnation::Life,
+};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+const PREFIX: &str = "vault-";
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Contents {
+    /// Our side of the first ceremony, while it lasts: what we drew, and then what we signed.
+    pub founding: Option<(Draw, Option<Outcome>)>,
+    pub genesis: Option<Unanimous<Genesis>>,
+    /// For the epoch after the log's, those of the ceremony that we last signed.
+    pub seeds: BTreeMap<Epoch, HeldSeeds>,
+    /// The highest life that this disk has announced.
+    pub life: Life,
+    /// This disk is known to have been empty or old, and the log has not recorded a new life since.
+    pub rebuilding: bool,
+    pub layout: Layout,
+}
+
+pub(crate) struct Vault {
+    host: Host,
+    generation: u64,
+    pub contents: Contents,
+}
+
+fn name(generation: u64) -> String {
+    format!("{PREFIX}{generation:020}")
+}
+
+impl Vault {
+    pub async fn open(host: &Host) -> Result<Self, Error> {
+        let names = host.journals().await?;
+        let generations = names.iter().rev().filter_map(|name| name.strip_prefix(PREFIX)?.parse().ok());
+        let mut newest = None;
+        // A crash may have left a newer one empty, or an older one standing.
+        for generation in generations.collect::<Vec<u64>>() {
+            let (journal, mut records) = host.open_journal(&name(generation)).await?;
+            match records.pop().filter(|_| newest.is_none()) {
+                Some(record) => newest = Some((generation, codec::decode(&record).map_err(|_| Error::Damaged("vault"))?)),
+                None => journal.destroy().await?,
+            }
+        }
+        let (generation, contents) = newest.unwrap_or_default();
+        Ok(Self { host: host.clone(), generation, contents })
+    }
+
+    pub async fn save(&mut self) -> Result<(), Error> {
+        let (mut journal, _) = self.host.open_journal(&name(self.generation + 1)).await?;
+        journal.append(codec::encode(&self.contents));
+        journal.sync().await?;
+        self.host.destroy_journal(&name(self.generation)).await?;
+        self.generation += 1;
+        Ok(())
+    }
+}
