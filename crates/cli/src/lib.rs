@@ -5,6 +5,7 @@
 
 pub mod commands;
 pub mod files;
+pub mod node;
 pub mod supervisor;
 
 use std::{io, process::ExitCode};

@@ -27,7 +27,8 @@ impl Draw {
     pub fn new(committee: Committee, me: OperatorId, random: &mut impl CryptoRng) -> Self {
         let mut nonce = Digest::ZERO;
         random.fill_bytes(&mut nonce.0);
-        let contributions = Holders::including(committee, me).map(|holders| (holders, Seed::generate(random)));
+        let contributions =
+            Holders::including(committee, me).map(|holders| (holders, Seed::generate(random)));
         Self { nonce, contributions: contributions.collect() }
     }
 }
@@ -70,7 +71,10 @@ impl Ceremony {
         let commit = |(holders, seed): (&Holders, &Seed)| seed.commitment(self.epoch, *holders);
         Part {
             nonce: self.draw.nonce,
-            contributions: self.shared_with(peer).map(|holders| self.draw.contributions[&holders].clone()).collect(),
+            contributions: self
+                .shared_with(peer)
+                .map(|holders| self.draw.contributions[&holders].clone())
+                .collect(),
             commitments: self.seeds.as_ref().map(|seeds| seeds.iter().map(commit).collect()),
             signature: self.signed.as_ref().map(|signing| signing.signatures[&self.me]),
         }
@@ -96,10 +100,15 @@ impl Ceremony {
     fn combine(&self) -> Option<HeldSeeds> {
         let contribution = |holders: Holders, member: OperatorId| match member == self.me {
             true => self.draw.contributions.get(&holders),
-            false => self.parts.get(&member)?.contributions.get(self.shared_with(member).position(|other| other == holders)?),
+            false => self
+                .parts
+                .get(&member)?
+                .contributions
+                .get(self.shared_with(member).position(|other| other == holders)?),
         };
         let seed = |holders: Holders| {
-            let contributions: Option<Vec<_>> = holders.members().map(|member| contribution(holders, member)).collect();
+            let contributions: Option<Vec<_>> =
+                holders.members().map(|member| contribution(holders, member)).collect();
             Some((holders, Seed::combine(contributions?)))
         };
         Holders::including(self.committee, self.me).map(seed).collect()
@@ -152,9 +161,9 @@ impl Ceremony {
     pub fn awaited(&self) -> Vec<OperatorId> {
         let is_awaited = |&peer: &OperatorId| match (&self.signed, &self.seeds) {
             (Some(signing), _) => !signing.signatures.contains_key(&peer),
-            (None, Some(_)) => {
-                self.shared_with(peer).any(|holders| self.commitment(holders, peer) != self.commitment(holders, self.me))
-            }
+            (None, Some(_)) => self
+                .shared_with(peer)
+                .any(|holders| self.commitment(holders, peer) != self.commitment(holders, self.me)),
             (None, None) => !self.parts.contains_key(&peer),
         };
         self.committee.peers(self.me).filter(is_awaited).collect()
@@ -182,11 +191,13 @@ mod tests {
 
     #[test]
     fn all_reach_the_same_commitments_to_21_different_seeds() {
-        let outcomes: Vec<_> = exchange(|_, _, _| ()).iter().map(|ceremony| ceremony.outcome().unwrap()).collect();
+        let outcomes: Vec<_> =
+            exchange(|_, _, _| ()).iter().map(|ceremony| ceremony.outcome().unwrap()).collect();
         assert!(outcomes.iter().all(|outcome| outcome.commitments == outcomes[0].commitments));
         let seeds = outcomes.iter().flat_map(|outcome| outcome.seeds.values());
         let any_name = Holders::all(Committee::Seven).next().unwrap();
-        let distinct: std::collections::BTreeSet<_> = seeds.map(|seed| seed.commitment(0, any_name)).collect();
+        let distinct: std::collections::BTreeSet<_> =
+            seeds.map(|seed| seed.commitment(0, any_name)).collect();
         assert_eq!(distinct.len(), 21);
     }
 

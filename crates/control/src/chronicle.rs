@@ -19,7 +19,11 @@ pub(crate) struct Chronicle {
     last: Option<(u64, Journal, Vec<Published>)>,
 }
 
-async fn open_volume(host: &Host, deployment: DeploymentId, volume: u64) -> Result<(Journal, Vec<Published>), Error> {
+async fn open_volume(
+    host: &Host,
+    deployment: DeploymentId,
+    volume: u64,
+) -> Result<(Journal, Vec<Published>), Error> {
     let (journal, records) = host.open_journal(&format!("{PREFIX}{deployment}-{volume:012}")).await?;
     let decode = |record: &Bytes| codec::decode(record).map_err(|_| Error::Damaged("record of results"));
     Ok((journal, records.iter().map(decode).collect::<Result<_, _>>()?))
@@ -36,7 +40,8 @@ impl Chronicle {
             let (deployment, volume) = name.strip_prefix(PREFIX)?.split_once('-')?;
             Some((deployment.parse().ok()?, volume.parse().ok()?))
         };
-        let volumes: Vec<(DeploymentId, u64)> = host.journals().await?.iter().rev().filter_map(parse).collect();
+        let volumes: Vec<(DeploymentId, u64)> =
+            host.journals().await?.iter().rev().filter_map(parse).collect();
         let mut all = BTreeMap::new();
         for (deployment, volume) in volumes {
             let chronicle = all.entry(deployment).or_insert_with(|| Self::empty(host, deployment));
@@ -79,7 +84,9 @@ impl Chronicle {
         let pick = |windows: &[Published]| windows.iter().skip(place).take(count).cloned().collect();
         Ok(match &self.last {
             Some((volume, _, windows)) if wanted == *volume => pick(windows),
-            Some((volume, ..)) if wanted < *volume => pick(&open_volume(&self.host, self.deployment, wanted).await?.1),
+            Some((volume, ..)) if wanted < *volume => {
+                pick(&open_volume(&self.host, self.deployment, wanted).await?.1)
+            }
             _ => Vec::new(),
         })
     }

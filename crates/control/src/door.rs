@@ -129,14 +129,18 @@ impl Porter {
     fn admit(&self, incoming: Incoming, number: u64) -> Option<(Task, usize)> {
         let visits = self.visits.clone();
         if *incoming.peer() == self.admin {
-            return Some((self.host.spawn(hear_admin(incoming.admit(ADMIN_LIMITS), visits)), ADMIN_LINKS_MAX));
+            return Some((
+                self.host.spawn(hear_admin(incoming.admit(ADMIN_LIMITS), visits)),
+                ADMIN_LINKS_MAX,
+            ));
         }
         let operator = OperatorId(self.keys.iter().position(|key| key == incoming.peer())? as u8);
         if operator == self.me {
             let task = self.host.spawn(hear_worker(incoming.admit(WORKER_LIMITS), number, visits));
             return Some((task, WORKER_LINKS_MAX));
         }
-        let (mut link, control, log) = (incoming.admit(GREETING_LIMITS), self.control.clone(), self.log.clone());
+        let (mut link, control, log) =
+            (incoming.admit(GREETING_LIMITS), self.control.clone(), self.log.clone());
         let task = self.host.spawn(async move {
             match link.receiver.recv().await.and_then(|frame| codec::decode(&frame).ok()) {
                 Some(Greeting::Control) => control.adopt(operator, link),

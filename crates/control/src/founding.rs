@@ -31,7 +31,9 @@ pub(crate) struct Founded {
 pub(crate) async fn found(seat: &Seat, vault: &mut Vault, door: &mut Door) -> Result<Founded, Error> {
     if let Some(genesis) = vault.contents.genesis.clone() {
         if genesis.statement.keys != seat.config.cluster.keys() {
-            return Err(Error::Config("this disk belongs to a cluster with other keys than the cluster file's"));
+            return Err(Error::Config(
+                "this disk belongs to a cluster with other keys than the cluster file's",
+            ));
         }
         return Ok(Founded { genesis, first_life: false, workers: BTreeMap::new() });
     }
@@ -81,7 +83,9 @@ impl Founding<'_> {
                 }
                 visit = self.door.next() => self.receive(visit),
             }
-            if let (Some(outcome), Some((_, signed))) = (self.ceremony.outcome(), &mut vault.contents.founding) {
+            if let (Some(outcome), Some((_, signed))) =
+                (self.ceremony.outcome(), &mut vault.contents.founding)
+            {
                 *signed = Some(outcome.clone());
                 vault.save().await?;
                 self.sign(outcome);
@@ -96,11 +100,17 @@ impl Founding<'_> {
         match visit {
             Visit::Connected(peer) => self.offer([peer]),
             Visit::Peer(from, message) => match *message {
-                Message::Founding(part) if self.ceremony.hear(from, part.clone()) => self.offer(self.seat.peers()),
-                Message::Founded(genesis) if self.is_sound(&genesis) => drop(self.reports.insert(from, genesis)),
+                Message::Founding(part) if self.ceremony.hear(from, part.clone()) => {
+                    self.offer(self.seat.peers())
+                }
+                Message::Founded(genesis) if self.is_sound(&genesis) => {
+                    drop(self.reports.insert(from, genesis))
+                }
                 _ => {}
             },
-            Visit::Admin(Request::Status, admin) => drop(admin.send(codec::encode(&Reply::Status(self.status().into())))),
+            Visit::Admin(Request::Status, admin) => {
+                admin.send(codec::encode(&Reply::Status(self.status().into())));
+            }
             Visit::Worker(link) => drop(self.workers.insert(link.address.clone(), link)),
             Visit::Report(number, None) => self.workers.retain(|_, link| link.number != number),
             Visit::Admin(..) | Visit::Report(..) => {}
@@ -108,7 +118,9 @@ impl Founding<'_> {
     }
 
     fn offer(&self, peers: impl IntoIterator<Item = OperatorId>) {
-        peers.into_iter().for_each(|peer| self.door.send(peer, &Message::Founding(self.ceremony.part_for(peer))));
+        peers
+            .into_iter()
+            .for_each(|peer| self.door.send(peer, &Message::Founding(self.ceremony.part_for(peer))));
     }
 
     fn sign(&mut self, Outcome { nonces, commitments, seeds }: Outcome) {
@@ -131,7 +143,8 @@ impl Founding<'_> {
         if let (Some(statement), Some(signatures)) = (&self.signed, self.ceremony.signatures()) {
             return Some(Unanimous { statement: statement.clone(), signatures });
         }
-        let witnesses = |genesis: &Genesis| self.reports.values().filter(|other| other.statement == *genesis).count();
+        let witnesses =
+            |genesis: &Genesis| self.reports.values().filter(|other| other.statement == *genesis).count();
         let believed = |Unanimous { statement, .. }: &&Unanimous<Genesis>| {
             self.signed.as_ref() == Some(statement) || witnesses(statement) >= self.seat.committee.witnesses()
         };
@@ -139,6 +152,10 @@ impl Founding<'_> {
     }
 
     fn status(&self) -> Status {
-        Status { operator: Some(self.seat.me), ceremony_awaits: Some(self.ceremony.awaited()), ..Status::default() }
+        Status {
+            operator: Some(self.seat.me),
+            ceremony_awaits: Some(self.ceremony.awaited()),
+            ..Status::default()
+        }
     }
 }

@@ -28,10 +28,16 @@ pub enum Message {
     Founding(Part),
     Founded(Unanimous<Genesis>),
     /// For a later ceremony, which `attempt` names.
-    Renewing { attempt: Digest, part: Part },
+    Renewing {
+        attempt: Digest,
+        part: Part,
+    },
     WantSeeds(Epoch),
     /// Those that both of us are holders of.
-    Seeds { epoch: Epoch, seeds: Vec<(Holders, Seed)> },
+    Seeds {
+        epoch: Epoch,
+        seeds: Vec<(Holders, Seed)>,
+    },
     /// My signatures on motions, by their digests.
     Approvals(Vec<(Digest, Signature)>),
     Cleared(Certificate<Cleared>),

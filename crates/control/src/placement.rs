@@ -50,24 +50,29 @@ impl Layout {
     }
 
     fn least_loaded<'a>(&self, survey: &Survey<'a>, fit: impl Fn(Health) -> bool) -> Option<&'a str> {
-        let candidates = survey.workers.iter().filter(|(worker, health)| fit(*health) && !self.draining.contains(*worker));
+        let candidates =
+            survey.workers.iter().filter(|(worker, health)| fit(*health) && !self.draining.contains(*worker));
         candidates.map(|(worker, _)| *worker).min_by_key(|worker| self.load(worker))
     }
 
     /// Gives a home to a shard that has none, if there is any worker. With nothing amiss the outcome depends
     /// only on the configuration, so a control node that has lost its disk puts shards back where they were.
     pub fn settle(&mut self, post: Post, survey: &Survey) -> bool {
-        let home = self.least_loaded(survey, |health| health != Health::Lost).filter(|_| !self.homes.contains_key(&post));
+        let home = self
+            .least_loaded(survey, |health| health != Health::Lost)
+            .filter(|_| !self.homes.contains_key(&post));
         home.map(|home| self.homes.insert(post, home.into())).is_some()
     }
 
     /// Where a shard had better be, and whether it is out of service where it is.
     fn better_home<'a>(&self, post: Post, survey: &Survey<'a>) -> Option<(&'a str, bool)> {
-        let (home, target) = (self.homes.get(&post)?, self.least_loaded(survey, |health| health == Health::Alive)?);
+        let (home, target) =
+            (self.homes.get(&post)?, self.least_loaded(survey, |health| health == Health::Alive)?);
         match survey.workers.iter().find(|(worker, _)| worker == home)?.1 {
             Health::Lost => Some((target, true)),
             Health::Awaited => None,
-            Health::Alive => (self.draining.contains(home) || self.load(home) > self.load(target) + 1).then_some((target, false)),
+            Health::Alive => (self.draining.contains(home) || self.load(home) > self.load(target) + 1)
+                .then_some((target, false)),
         }
     }
 }
@@ -124,12 +129,17 @@ mod tests {
 
     fn loads_after(workers: &[(&str, Health)], draining: &[&str], may_move: bool) -> Vec<usize> {
         let mut layout = Layout::default();
-        let first = Survey { now: Time::default(), workers: &[("a", Awaited), ("b", Alive)], may_move: &|_| true };
+        let first =
+            Survey { now: Time::default(), workers: &[("a", Awaited), ("b", Alive)], may_move: &|_| true };
         assert!((0..6).all(|index| layout.settle((0, index), &first)));
         layout.draining = draining.iter().map(|worker| worker.to_string()).collect();
         let (mut mover, mut random) = (Mover::new(Duration::from_secs(1)), StdRng::from_seed([0; 32]));
         for second in 0..20 {
-            let survey = Survey { now: Time::default() + Duration::from_secs(second), workers, may_move: &|_| may_move };
+            let survey = Survey {
+                now: Time::default() + Duration::from_secs(second),
+                workers,
+                may_move: &|_| may_move,
+            };
             mover.step(&mut layout, &survey, &mut random);
         }
         workers.iter().map(|(worker, _)| layout.load(worker)).collect()

@@ -51,7 +51,9 @@ impl Vault {
         for generation in generations.collect::<Vec<u64>>() {
             let (journal, mut records) = host.open_journal(&name(generation)).await?;
             match records.pop().filter(|_| newest.is_none()) {
-                Some(record) => newest = Some((generation, codec::decode(&record).map_err(|_| Error::Damaged("vault"))?)),
+                Some(record) => {
+                    newest = Some((generation, codec::decode(&record).map_err(|_| Error::Damaged("vault"))?))
+                }
                 None => journal.destroy().await?,
             }
         }

@@ -24,6 +24,7 @@ macro_rules! subcommands {
 // For a bidder.
 
 // For an operator.
+pub mod control;
 pub mod keygen;
 
 // For the shell.
@@ -38,6 +39,7 @@ subcommands! {
 
     // For an operator.
     Keygen => keygen,
+    Control => control,
 
     // For the shell.
     Completions => completions,

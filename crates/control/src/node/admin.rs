@@ -20,7 +20,10 @@ impl Node {
             Request::Genesis => Some(Reply::Genesis(self.genesis.clone())),
             _ if !self.rejoin.is_caught_up() => None,
             Request::Approve(motion) => self.approve(motion, &admin),
-            Request::Log { after } => { self.read_log(after, admin.clone()); None }
+            Request::Log { after } => {
+                self.read_log(after, admin.clone());
+                None
+            }
             Request::Close(window) => self.close(window),
             Request::Renew { epoch } => {
                 self.call_for_epoch(epoch);
@@ -31,7 +34,9 @@ impl Node {
                 Some(Reply::Status(self.status().into()))
             }
         };
-        if let Some(reply) = reply { admin.send(codec::encode(&reply)); }
+        if let Some(reply) = reply {
+            admin.send(codec::encode(&reply));
+        }
         Ok(())
     }
 
@@ -48,7 +53,7 @@ impl Node {
         let is_known = self.workers_status().iter().any(|known| known.address == worker);
         let draining = &mut self.vault.contents.layout.draining;
         let changed = if drain { is_known && draining.insert(worker) } else { draining.remove(&worker) };
- if changed {
+        if changed {
             self.vault.save().await?;
         }
         Ok(())
@@ -86,7 +91,12 @@ impl Node {
             log_pending: log.pending_entries as u64,
             peers: log.peers.iter().map(peer).collect(),
             workers: self.workers_status(),
-            deployments: self.ledger.deployments().iter().map(|deployment| self.describe(deployment)).collect(),
+            deployments: self
+                .ledger
+                .deployments()
+                .iter()
+                .map(|deployment| self.describe(deployment))
+                .collect(),
             motions: self.motions.status(),
             named: self.ledger.named().iter().copied().collect(),
             sent_bytes: self.seat.host.sent_bytes(),
@@ -99,7 +109,9 @@ impl Node {
             id: deployment.id,
             name: deployment.program.name.clone(),
             open,
-            closes: Some(deployment.close_of(open)).filter(|close| *close != Time::NEVER).map(|close| close.unix_micros),
+            closes: Some(deployment.close_of(open))
+                .filter(|close| *close != Time::NEVER)
+                .map(|close| close.unix_micros),
             auctions: deployment.auctions(open.round).len() as u64,
             published: self.series.get(&deployment.id).and_then(Series::published),
         }

@@ -89,7 +89,9 @@ impl Node {
         let (committee, me, host) = (self.seat.committee, self.seat.me, &self.seat.host);
         epochs.renewal.take_if(|renewal| renewal.attempt != attempt);
         let is_old = host.now().since(epochs.began) >= Duration::from_secs(self.seat.config.policy.epoch_s);
-        if is_old || epochs.callers.values().filter(|theirs| **theirs == attempt).count() >= committee.witnesses() {
+        if is_old
+            || epochs.callers.values().filter(|theirs| **theirs == attempt).count() >= committee.witnesses()
+        {
             epochs.called = Some(next);
         }
         // Until the log has this life, an earlier one may have signed in this attempt.
@@ -101,7 +103,12 @@ impl Node {
         begins
     }
 
-    pub(super) async fn hear_renewal(&mut self, from: OperatorId, attempt: Digest, part: Part) -> Result<(), Error> {
+    pub(super) async fn hear_renewal(
+        &mut self,
+        from: OperatorId,
+        attempt: Digest,
+        part: Part,
+    ) -> Result<(), Error> {
         self.epochs.callers.insert(from, attempt);
         let mut changed = self.join_renewal();
         let Some(renewal) = self.epochs.renewal.as_mut().filter(|renewal| renewal.attempt == attempt) else {
@@ -112,7 +119,8 @@ impl Node {
             let (epoch, roster) = (self.ledger.epoch() + 1, self.ledger.roster().clone());
             self.vault.contents.seeds.insert(epoch, outcome.seeds.clone());
             self.vault.save().await?;
-            let statement = NewEpoch { epoch, lives: self.ledger.control_lives(), seeds: outcome.commitments };
+            let statement =
+                NewEpoch { epoch, lives: self.ledger.control_lives(), seeds: outcome.commitments };
             let digest = statement.digest(roster.genesis());
             renewal.ceremony.signed(outcome.seeds, roster, digest, self.seat.key.sign(&digest));
             (renewal.signed, changed) = (Some(statement), true);
@@ -139,7 +147,8 @@ impl Node {
     }
 
     pub(super) fn missing_epochs(&self) -> impl Iterator<Item = Epoch> {
-        (self.oldest_needed_epoch()..=self.ledger.epoch()).filter(|epoch| !self.epochs.held.contains_key(epoch))
+        (self.oldest_needed_epoch()..=self.ledger.epoch())
+            .filter(|epoch| !self.epochs.held.contains_key(epoch))
     }
 
     /// Puts the vault's seeds to use once the log vouches for them, and erases those that have served.
@@ -154,7 +163,8 @@ impl Node {
         }
         let (now, needed) = (self.seat.host.now(), self.oldest_needed_epoch());
         let keep_for = Duration::from_secs(self.seat.config.policy.old_seeds_s);
-        let mut expired: Vec<Epoch> = self.vault.contents.seeds.range(..needed).map(|(epoch, _)| *epoch).collect();
+        let mut expired: Vec<Epoch> =
+            self.vault.contents.seeds.range(..needed).map(|(epoch, _)| *epoch).collect();
         expired.retain(|&epoch| now.since(*self.epochs.unused_since.entry(epoch).or_insert(now)) >= keep_for);
         for epoch in expired {
             self.vault.contents.seeds.remove(&epoch);
@@ -168,14 +178,17 @@ impl Node {
     }
 
     fn complete(&self, epoch: Epoch, seeds: &HeldSeeds) -> Option<Seeds> {
-        let sound = seeds.iter().filter(|(holders, seed)| opens_commitment(&self.ledger, epoch, **holders, seed));
+        let sound =
+            seeds.iter().filter(|(holders, seed)| opens_commitment(&self.ledger, epoch, **holders, seed));
         let sound = sound.map(|(holders, seed)| (*holders, seed.clone()));
         Seeds::new(*self.ledger.roster().genesis(), self.seat.committee, self.seat.me, epoch, sound).ok()
     }
 
     pub(super) fn ask_for_seeds(&self) {
         const AT_ONCE_MAX: usize = 8;
-        self.missing_epochs().take(AT_ONCE_MAX).for_each(|epoch| self.door.broadcast(&Message::WantSeeds(epoch)));
+        self.missing_epochs()
+            .take(AT_ONCE_MAX)
+            .for_each(|epoch| self.door.broadcast(&Message::WantSeeds(epoch)));
     }
 
     /// A peer gets only the seeds of which it is a holder.
@@ -187,12 +200,18 @@ impl Node {
         }
     }
 
-    pub(super) async fn take_seeds(&mut self, epoch: Epoch, mut seeds: Vec<(Holders, Seed)>) -> Result<(), Error> {
+    pub(super) async fn take_seeds(
+        &mut self,
+        epoch: Epoch,
+        mut seeds: Vec<(Holders, Seed)>,
+    ) -> Result<(), Error> {
         if !self.missing_epochs().any(|missing| missing == epoch) {
             return Ok(());
         }
         seeds.truncate(Holders::including(self.seat.committee, self.seat.me).count());
-        seeds.retain(|(holders, seed)| holders.contains(self.seat.me) && opens_commitment(&self.ledger, epoch, *holders, seed));
+        seeds.retain(|(holders, seed)| {
+            holders.contains(self.seat.me) && opens_commitment(&self.ledger, epoch, *holders, seed)
+        });
         self.vault.contents.seeds.entry(epoch).or_default().extend(seeds);
         if self.complete(epoch, &self.vault.contents.seeds[&epoch]).is_some() {
             self.vault.save().await?;

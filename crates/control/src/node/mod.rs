@@ -57,9 +57,16 @@ impl Node {
     ) -> Result<Self, Error> {
         let mut ledger = Ledger::new(founded.genesis.statement.clone()).ok_or(Error::Damaged("genesis"))?;
         let chronicles = Chronicle::open_all(&seat.host).await?;
-        let series: BTreeMap<_, _> = chronicles.into_iter().map(|(id, chronicle)| (id, Series::new(chronicle))).collect();
-        let timing = Timing { slack: Duration::from_millis(seat.config.policy.leader_slack_ms), pulse: seat.pulse() };
-        let config = bulkhead_log::Config { roster: ledger.roster().clone(), me: seat.me, key: seat.key.clone(), timing };
+        let series: BTreeMap<_, _> =
+            chronicles.into_iter().map(|(id, chronicle)| (id, Series::new(chronicle))).collect();
+        let timing =
+            Timing { slack: Duration::from_millis(seat.config.policy.leader_slack_ms), pulse: seat.pulse() };
+        let config = bulkhead_log::Config {
+            roster: ledger.roster().clone(),
+            me: seat.me,
+            key: seat.key.clone(),
+            timing,
+        };
         let mut replayed = 0;
         let replay = |stored: &Final| {
             replayed = stored.view();

@@ -64,7 +64,9 @@ impl Motions {
     pub async fn next_verdict(&mut self) -> (Digest, Verdict) {
         poll_fn(|context| {
             for (digest, pending) in &mut self.pending {
-                if let Some(Poll::Ready(verdict)) = pending.check.as_mut().map(|check| Pin::new(check).poll(context)) {
+                if let Some(Poll::Ready(verdict)) =
+                    pending.check.as_mut().map(|check| Pin::new(check).poll(context))
+                {
                     pending.check = None;
                     return Poll::Ready((*digest, verdict));
                 }
@@ -75,7 +77,10 @@ impl Motions {
     }
 
     pub fn status(&self) -> Vec<(u64, Vec<OperatorId>)> {
-        self.pending.values().map(|pending| (pending.motion.serial, pending.approvals.keys().copied().collect())).collect()
+        self.pending
+            .values()
+            .map(|pending| (pending.motion.serial, pending.approvals.keys().copied().collect()))
+            .collect()
     }
 }
 
@@ -120,8 +125,14 @@ impl Node {
         pending.approvals.insert(self.seat.me, signature);
         self.door.broadcast(&Message::Approvals(vec![(digest, signature)]));
         for (&peer, heard) in &self.motions.heard {
-            let theirs = heard.iter().rev().find(|(other, _)| *other == digest).map(|(_, signature)| (peer, *signature));
-            pending.approvals.extend(theirs.filter(|(_, signature)| self.ledger.roster().verify(peer, &digest, signature)));
+            let theirs = heard
+                .iter()
+                .rev()
+                .find(|(other, _)| *other == digest)
+                .map(|(_, signature)| (peer, *signature));
+            pending.approvals.extend(
+                theirs.filter(|(_, signature)| self.ledger.roster().verify(peer, &digest, signature)),
+            );
         }
         self.motions.pending.insert(digest, pending);
         self.press_motions();
@@ -159,12 +170,16 @@ impl Node {
                     pending.decline(reason.into());
                     return false;
                 }
-                Ok(()) if pending.check.is_none() && !pending.submitted && pending.approvals.len() >= quorum => {}
+                Ok(())
+                    if pending.check.is_none() && !pending.submitted && pending.approvals.len() >= quorum => {
+                }
                 _ => return true,
             }
             if pending.approvals.keys().next() == Some(&me) || pending.ripe_beats >= BEATS_OF_DEFERENCE {
-                let signatures = pending.approvals.iter().take(quorum).map(|(signer, signature)| (*signer, *signature));
-                let certificate = Certificate { statement: pending.motion.clone(), signatures: signatures.collect() };
+                let signatures =
+                    pending.approvals.iter().take(quorum).map(|(signer, signature)| (*signer, *signature));
+                let certificate =
+                    Certificate { statement: pending.motion.clone(), signatures: signatures.collect() };
                 self.log.submit(codec::encode(&Entry::Motion(certificate)));
                 pending.submitted = true;
             }

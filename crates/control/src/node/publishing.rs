@@ -44,7 +44,11 @@ impl Series {
 
     pub fn trim(&self, ledger: &mut Ledger) {
         if let Some(window) = self.published() {
-            ledger.forget_before(Window { round: window.round.saturating_sub(ROUNDS_REMEMBERED), stage: 0, ..window });
+            ledger.forget_before(Window {
+                round: window.round.saturating_sub(ROUNDS_REMEMBERED),
+                stage: 0,
+                ..window
+            });
         }
     }
 
@@ -137,7 +141,8 @@ impl Node {
         }
         let ours = series.votes.get(&window).and_then(|votes| votes.get(&self.seat.me)).cloned();
         let ours = ours.unwrap_or_else(|| {
-            let (previous, auctions) = (series.chronicle.link(), deployment.auctions(window.round).len() as u32);
+            let (previous, auctions) =
+                (series.chronicle.link(), deployment.auctions(window.round).len() as u32);
             let vote = self.sign(Head { window, previous, auctions, shards: tree(shards()).root() });
             self.door.broadcast(&Message::Head(vote.clone()));
             vote
@@ -146,7 +151,10 @@ impl Node {
         let votes = series.votes.entry(window).or_default();
         votes.insert(self.seat.me, ours.clone());
         let head = Certificate::gather(&ours.statement, votes.values(), self.seat.committee)?;
-        Some(Published { head, shards: series.certificates(window).map(|certificate| certificate.statement.clone()).collect() })
+        Some(Published {
+            head,
+            shards: series.certificates(window).map(|certificate| certificate.statement.clone()).collect(),
+        })
     }
 
     async fn record(&mut self, published: Published) -> Result<(), Error> {
@@ -163,23 +171,37 @@ impl Node {
 
     /// Workers repeat their certificates themselves, and we pass each on.
     pub(super) fn repeat_results(&self) {
-        let ours = self.series.values().flat_map(|series| series.votes.values()).filter_map(|votes| votes.get(&self.seat.me));
+        let ours = self
+            .series
+            .values()
+            .flat_map(|series| series.votes.values())
+            .filter_map(|votes| votes.get(&self.seat.me));
         ours.for_each(|vote| self.door.broadcast(&Message::Head(vote.clone())));
     }
 
     async fn read_published(&self, from: Window) -> Result<Vec<Published>, Error> {
-        let (Some(deployment), Some(series)) = (self.ledger.deployment(from.deployment), self.series.get(&from.deployment))
+        let (Some(deployment), Some(series)) =
+            (self.ledger.deployment(from.deployment), self.series.get(&from.deployment))
         else {
             return Ok(Vec::new());
         };
-        let skipped = from.round.saturating_mul(deployment.program.form.stages.into()).saturating_add(from.stage.into());
+        let skipped = from
+            .round
+            .saturating_mul(deployment.program.form.stages.into())
+            .saturating_add(from.stage.into());
         // About 110 bytes for each shard, and a frame must hold them.
-        let count = (usize::from(u16::MAX) / usize::from(deployment.program.shards)).clamp(1, WINDOWS_AT_ONCE_MAX);
+        let count =
+            (usize::from(u16::MAX) / usize::from(deployment.program.shards)).clamp(1, WINDOWS_AT_ONCE_MAX);
         series.chronicle.read(skipped, count).await
     }
 
     pub(super) async fn publications(&self, from: Window, index: u16) -> Result<Vec<Publication>, Error> {
-        Ok(self.read_published(from).await?.iter().filter_map(|published| published.publications()(index)).collect())
+        Ok(self
+            .read_published(from)
+            .await?
+            .iter()
+            .filter_map(|published| published.publications()(index))
+            .collect())
     }
 
     pub(super) async fn supply_published(&mut self, to: OperatorId, from: Window) -> Result<(), Error> {
@@ -190,14 +212,21 @@ impl Node {
         Ok(())
     }
 
-    pub(super) async fn adopt_published(&mut self, from: OperatorId, windows: Vec<Published>) -> Result<(), Error> {
+    pub(super) async fn adopt_published(
+        &mut self,
+        from: OperatorId,
+        windows: Vec<Published>,
+    ) -> Result<(), Error> {
         let (offered, mut adopted) = (windows.len(), None);
         for published in windows.into_iter().take(WINDOWS_AT_ONCE_MAX) {
             let Head { window, shards, .. } = published.head.statement;
             let is_next = self.due(window.deployment).is_some_and(|(deployment, due)| {
                 due == window && published.shards.len() == usize::from(deployment.program.shards)
             });
-            if is_next && tree(&published.shards).root() == shards && published.head.verify(self.ledger.roster()) {
+            if is_next
+                && tree(&published.shards).root() == shards
+                && published.head.verify(self.ledger.roster())
+            {
                 self.record(published).await?;
                 adopted = Some(window.deployment);
             }

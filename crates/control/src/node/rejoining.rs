@@ -138,7 +138,10 @@ impl Node {
         let waited = now.since(*self.rejoin.level_since.get_or_insert(now));
         let grace_is_over = self.seat.config.policy.grace().is_some_and(|grace| waited >= grace);
         if grace_is_over && !self.rejoin.voting && !self.vault.contents.rebuilding {
-            tracing::warn!(path = "control-grace", "the log cannot move without us, so we trust our own disk");
+            tracing::warn!(
+                path = "control-grace",
+                "the log cannot move without us, so we trust our own disk"
+            );
             self.rejoin.voting = true;
             self.log.vote();
         }
@@ -146,10 +149,12 @@ impl Node {
     }
 
     fn has_results_of_a_quorum(&self) -> bool {
-        let ours: Vec<_> = self.ledger.deployments().iter().map(|deployment| self.unpublished(deployment)).collect();
-        let level = self.standings.values().filter(|(_, theirs)| {
-            theirs.iter().zip(&ours).all(|(theirs, ours)| theirs.unpublished <= *ours)
-        });
+        let ours: Vec<_> =
+            self.ledger.deployments().iter().map(|deployment| self.unpublished(deployment)).collect();
+        let level = self
+            .standings
+            .values()
+            .filter(|(_, theirs)| theirs.iter().zip(&ours).all(|(theirs, ours)| theirs.unpublished <= *ours));
         level.count() + 1 >= self.seat.committee.quorum()
     }
 }

@@ -153,7 +153,8 @@ impl Workers {
         if !is_home {
             return link.send(&Feed::Release { deployment, index });
         }
-        let fresh = self.fresh.get_mut(&post).is_some_and(|first| *first.get_or_insert(link.process) == link.process);
+        let fresh =
+            self.fresh.get_mut(&post).is_some_and(|first| *first.get_or_insert(link.process) == link.process);
         if !fresh {
             self.fresh.remove(&post);
         }
@@ -194,7 +195,8 @@ impl Node {
     }
 
     fn start_feed(&mut self, index: usize) {
-        let mut opening = vec![Feed::Start { me: self.seat.me, ledger: self.ledger.snapshot().clone().into() }];
+        let mut opening =
+            vec![Feed::Start { me: self.seat.me, ledger: self.ledger.snapshot().clone().into() }];
         opening.extend(self.epochs.held.values().map(seeds_feed));
         opening.extend(self.ledger.deployments().iter().flat_map(|deployment| self.all_routes(deployment)));
         self.workers.all[index].heard = self.seat.host.now();
@@ -221,7 +223,9 @@ impl Node {
         let now = self.seat.host.now();
         let route = |post| {
             let home = self.vault.contents.layout.homes.get(&post).cloned().unwrap_or_default();
-            let serves = |worker: &Worker| worker.address == home && worker.is_alive(now) && worker.serving.contains(&post);
+            let serves = |worker: &Worker| {
+                worker.address == home && worker.is_alive(now) && worker.serving.contains(&post)
+            };
             let serving = self.workers.all.iter().any(serves) && !self.workers.mover.is_leaving(post);
             (home, serving)
         };
@@ -244,7 +248,9 @@ impl Node {
             Some(Report::WantPublished { from, index: shard }) => {
                 let publications = self.publications(from, shard).await?;
                 if let Some(link) = self.workers.all[index].fed() {
-                    publications.into_iter().for_each(|publication| link.send(&Feed::Published(publication.into())));
+                    publications
+                        .into_iter()
+                        .for_each(|publication| link.send(&Feed::Published(publication.into())));
                 }
             }
         }
@@ -255,11 +261,14 @@ impl Node {
     pub(super) async fn place_new_shards(&mut self) -> Result<(), Error> {
         let deployments = self.ledger.deployments();
         for (number, deployment) in deployments.iter().enumerate().skip(self.workers.deployments_placed) {
-            self.workers.fresh.extend(posts(deployment).filter(|_| self.rejoin.predates(number)).map(|post| (post, None)));
+            self.workers
+                .fresh
+                .extend(posts(deployment).filter(|_| self.rejoin.predates(number)).map(|post| (post, None)));
         }
         self.workers.deployments_placed = deployments.len();
         let (now, layout) = (self.seat.host.now(), &mut self.vault.contents.layout);
-        let mut homeless: Vec<Post> = deployments.iter().flat_map(posts).filter(|post| !layout.homes.contains_key(post)).collect();
+        let mut homeless: Vec<Post> =
+            deployments.iter().flat_map(posts).filter(|post| !layout.homes.contains_key(post)).collect();
         let workers = self.workers.health(now, Duration::from_millis(self.seat.config.policy.worker_lost_ms));
         homeless.retain(|&post| layout.settle(post, &Survey { now, workers: &workers, may_move: &|_| true }));
         self.announce_homes(&homeless).await
@@ -271,7 +280,12 @@ impl Node {
         }
         self.vault.save().await?;
         self.door.broadcast(&self.standing());
-        for deployment in self.ledger.deployments().iter().filter(|deployment| changed.iter().any(|post| post.0 == deployment.id)) {
+        for deployment in self
+            .ledger
+            .deployments()
+            .iter()
+            .filter(|deployment| changed.iter().any(|post| post.0 == deployment.id))
+        {
             self.all_routes(deployment).iter().for_each(|feed| self.workers.feed(feed));
         }
         for worker in 0..self.workers.all.len() {
@@ -287,7 +301,11 @@ impl Node {
         if now < last || now.since(last) > SILENCE_MAX + self.seat.pulse() {
             self.workers.all.iter_mut().for_each(|worker| worker.heard = now);
         }
-        self.workers.all.iter_mut().filter_map(|worker| worker.link.as_mut()).for_each(|link| link.send(&Feed::Tick));
+        self.workers
+            .all
+            .iter_mut()
+            .filter_map(|worker| worker.link.as_mut())
+            .for_each(|link| link.send(&Feed::Tick));
         let is_open = |window: &Window| {
             let stand = self.ledger.deployment(window.deployment).map(|deployment| deployment.stand(*window));
             matches!(stand, Some(Stand::Open | Stand::Future))
@@ -300,7 +318,13 @@ impl Node {
         let moved = self.move_shards(now);
         for post in &moved {
             let to = &self.vault.contents.layout.homes[post];
-            tracing::info!(path = "shard-moved", deployment = post.0, shard = post.1, to, "a shard has moved");
+            tracing::info!(
+                path = "shard-moved",
+                deployment = post.0,
+                shard = post.1,
+                to,
+                "a shard has moved"
+            );
             if self.workers.fresh.get(post) != Some(&None) {
                 self.workers.fresh.remove(post);
             }
@@ -310,12 +334,15 @@ impl Node {
 
     fn move_shards(&mut self, now: Time) -> Vec<Post> {
         let health = self.workers.health(now, Duration::from_millis(self.seat.config.policy.worker_lost_ms));
-        let health: Vec<_> = health.into_iter().map(|(address, health)| (address.to_owned(), health)).collect();
+        let health: Vec<_> =
+            health.into_iter().map(|(address, health)| (address.to_owned(), health)).collect();
         let workers: Vec<_> = health.iter().map(|(address, health)| (&**address, *health)).collect();
         let (recent, quorum) = (4 * self.seat.pulse(), self.seat.committee.quorum());
         let may_move = |post: Post| {
             let standings = self.standings.values().filter(|(heard, _)| now.since(*heard) <= recent);
-            let says = standings.filter_map(|(_, standings)| standings.get(post.0 as usize)?.serving.get(usize::from(post.1)));
+            let says = standings.filter_map(|(_, standings)| {
+                standings.get(post.0 as usize)?.serving.get(usize::from(post.1))
+            });
             self.workers.fresh.get(&post) == Some(&None) || says.filter(|serving| **serving).count() >= quorum
         };
         let survey = Survey { now, workers: &workers, may_move: &may_move };
@@ -325,7 +352,12 @@ impl Node {
     pub(super) fn workers_status(&self) -> Vec<WorkerStatus> {
         let (now, layout) = (self.seat.host.now(), &self.vault.contents.layout);
         let describe = |worker: &Worker| {
-            let shards: Vec<Post> = layout.homes.iter().filter(|(_, home)| **home == worker.address).map(|(post, _)| *post).collect();
+            let shards: Vec<Post> = layout
+                .homes
+                .iter()
+                .filter(|(_, home)| **home == worker.address)
+                .map(|(post, _)| *post)
+                .collect();
             let alive = worker.is_alive(now);
             WorkerStatus {
                 address: worker.address.clone(),

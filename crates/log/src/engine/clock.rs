@@ -9,7 +9,10 @@ use rand_core::{TryCryptoRng, TryRng};
 use std::{
     fmt::Display,
     ops::RangeInclusive,
-    sync::{Arc, atomic::{AtomicU64, Ordering}},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
     time::{Duration, SystemTime},
 };
 use tokio::sync::Notify;

@@ -31,11 +31,7 @@ use commonware_runtime::{Handle, ReadOptions, Supervisor, buffer::paged::CacheRe
 use commonware_storage::journal::segmented::variable as journal;
 use commonware_utils::{NZDuration, NZU16, NZUsize};
 use rules::{Certificate, Payload};
-use std::{
-    collections::BTreeSet,
-    num::NonZeroUsize,
-    sync::Arc, time::Duration,
-};
+use std::{collections::BTreeSet, num::NonZeroUsize, sync::Arc, time::Duration};
 use tokio::sync::mpsc;
 
 /// The unit of the engine's time. How long it really lasts is up to [`Pace`](crate::pace::Pace).

@@ -1,0 +1,39 @@
+use crate::{files, node, supervisor};
+use anyhow::Result;
+use bulkhead_control::Config;
+use bulkhead_host::{Host, Runtime, Threads};
+use bulkhead_primitives::SecretKey;
+use bulkhead_protocol::operator::Operator;
+use std::path::PathBuf;
+use tokio::sync::watch;
+
+/// Runs an operator's control node.
+///
+/// On its first start it holds the ceremony with the other operators. On any later one it rejoins them,
+/// whether its disk is current, old or empty. It stops on SIGTERM.
+#[derive(Debug, clap::Args)]
+pub struct Arguments {
+    /// The operator's configuration file.
+    #[arg(long, value_name = "FILE")]
+    pub config: PathBuf,
+}
+
+/// A control node checks a few signatures for each shard, and now and then compiles a program.
+const THREADS: Threads = Threads { light: 2, heavy: 1 };
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    run_on(arguments, |host, _, _| host)
+}
+
+/// The same, on a host that `wrap` makes of the real one.
+pub fn run_on(arguments: Arguments, wrap: impl FnOnce(Host, &SecretKey, &Operator) -> Host) -> Result<()> {
+    let (operator, key) = node::read_operator(&arguments.config)?;
+    let config = Config::new(&operator, files::read_toml(&operator.cluster)?);
+    let runtime = Runtime::new(THREADS)?;
+    let host = wrap(runtime.host(&operator.control.folder), &key, &operator);
+    supervisor::attend(&host);
+    let (publish, status) = watch::channel(Default::default());
+    let control =
+        async { host.spawn(bulkhead_control::run_watched(host.clone(), config, key, publish)).await };
+    runtime.block_on(node::run(&operator.control, control, move || node::of_control(&status.borrow())))
+}

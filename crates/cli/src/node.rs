@@ -1,0 +1,72 @@
+//! What the processes of an operator have in common: their configuration, their monitor and their end.
+
+mod metrics;
+
+pub use metrics::{of_control, of_worker};
+
+use crate::files;
+use anyhow::{Context, Result};
+use axum::{Router, http::StatusCode, routing::get};
+use bulkhead_primitives::SecretKey;
+use bulkhead_protocol::operator::{Operator, Process};
+use std::{convert::Infallible, fs, os::unix::fs::DirBuilderExt, path::Path, sync::Arc};
+use tokio::signal::unix::{SignalKind, signal};
+
+pub fn read_operator(path: &Path) -> Result<(Operator, SecretKey)> {
+    let operator = files::read_toml::<Operator>(path)?.read_from(path);
+    let key = files::read_key(&operator.key)?;
+    Ok((operator, key))
+}
+
+/// How a process is doing.
+pub struct Reading {
+    pub ready: bool,
+    /// In Prometheus's text format.
+    pub metrics: String,
+}
+
+/// Runs a node until it fails or is asked to stop. Whatever it has promised is on its disk already, so
+/// stopping takes no more than dropping it.
+pub async fn run<E: Into<anyhow::Error>>(
+    process: &Process,
+    node: impl Future<Output = Result<Infallible, E>>,
+    read: impl Fn() -> Reading + Send + Sync + 'static,
+) -> Result<()> {
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let _claim = claim(&process.folder)?;
+    tokio::select! {
+        biased;
+        _ = terminate.recv() => {}
+        _ = interrupt.recv() => {}
+        Err(error) = monitor(process.monitor.as_deref(), Arc::new(read)) => return Err(error),
+        Err(error) = node => return Err(error.into()),
+    }
+    tracing::info!("stopping, as asked");
+    Ok(())
+}
+
+/// Makes the folder, for its owner's eyes only, and locks it: two processes would garble one disk.
+fn claim(folder: &Path) -> Result<fs::File> {
+    let made = fs::DirBuilder::new().recursive(true).mode(0o700).create(folder);
+    let lock = made
+        .and_then(|()| fs::File::open(folder))
+        .with_context(|| format!("cannot use {}", folder.display()))?;
+    lock.try_lock().with_context(|| format!("another process is using {}", folder.display()))?;
+    Ok(lock)
+}
+
+async fn monitor(address: Option<&str>, read: Arc<dyn Fn() -> Reading + Send + Sync>) -> Result<()> {
+    let Some(address) = address else { return Ok(()) };
+    let read_too = read.clone();
+    let readiness = async move || match read_too().ready {
+        true => (StatusCode::OK, "ready\n"),
+        false => (StatusCode::SERVICE_UNAVAILABLE, "not ready\n"),
+    };
+    let routes = Router::new()
+        .route("/health", get(async || "alive\n"))
+        .route("/ready", get(readiness))
+        .route("/metrics", get(async move || read().metrics));
+    let listener = tokio::net::TcpListener::bind(address).await;
+    Ok(axum::serve(listener.with_context(|| format!("cannot serve the monitor on {address}"))?, routes)
+        .await?)
+}

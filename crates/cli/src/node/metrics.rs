@@ -1,0 +1,115 @@
+//! A node's status as Prometheus metrics. All of it is public, or about the node alone: no bid is in reach.
+
+use super::Reading;
+use bulkhead_protocol::{
+    admin::{DeploymentStatus, PeerStatus, Phase, Status},
+    feed::Counters,
+};
+use std::fmt::{Display, Write};
+
+#[derive(Default)]
+struct Page(String);
+
+impl Page {
+    /// A name that ends in `_total` is a counter.
+    fn heading(&mut self, name: &str, help: &str) {
+        let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
+        writeln!(self.0, "# HELP bulkhead_{name} {help}\n# TYPE bulkhead_{name} {kind}").ok();
+    }
+
+    fn one(&mut self, name: &str, help: &str, value: impl Display) {
+        self.heading(name, help);
+        writeln!(self.0, "bulkhead_{name} {value}").ok();
+    }
+
+    fn each<V: Display>(
+        &mut self,
+        name: &str,
+        help: &str,
+        label: &str,
+        values: impl Iterator<Item = (String, V)>,
+    ) {
+        self.heading(name, help);
+        for (key, value) in values {
+            let key = key.replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n");
+            writeln!(self.0, "bulkhead_{name}{{{label}=\"{key}\"}} {value}").ok();
+        }
+    }
+}
+
+pub fn of_control(status: &Status) -> Reading {
+    let (mut page, ready) = (Page::default(), status.phase == Phase::Ready);
+    page.one("ready", "Whether this node has caught up and takes its full part.", u8::from(ready));
+    page.one("sent_bytes_total", "Bytes written to links.", status.sent_bytes);
+    page.one("epoch", "The epoch of the newest seeds.", status.epoch);
+    page.one(
+        "ceremony_running",
+        "Whether a ceremony is waiting for someone.",
+        u8::from(status.ceremony_awaits.is_some()),
+    );
+    page.one("log_tip", "The view of the log's last final block.", status.log_tip);
+    page.one("log_view", "The view that the log is in.", status.log_view);
+    page.one("log_pending_entries", "Entries that wait for a block.", status.log_pending);
+    page.one("pending_motions", "Motions approved here and not yet enacted.", status.motions.len());
+    page.one("named_operators", "Operators against whom the log holds evidence.", status.named.len());
+
+    let peers = |read: fn(&PeerStatus) -> Option<f64>| {
+        status.peers.iter().filter_map(move |peer| Some((peer.operator.0.to_string(), read(peer)?)))
+    };
+    let voting = peers(|peer| Some(u8::from(peer.voting && peer.round_trip_us.is_some()).into()));
+    page.each("peer_voting", "Whether a peer answers, and says that it votes.", "operator", voting);
+    let round_trips = peers(|peer| Some(peer.round_trip_us? as f64 / 1e6));
+    page.each("peer_round_trip_seconds", "The last round trip to a peer.", "operator", round_trips);
+
+    let deployments = |read: fn(&DeploymentStatus) -> u64| {
+        status.deployments.iter().map(move |it| (it.name.clone(), read(it)))
+    };
+    page.each(
+        "agreed_rounds",
+        "Rounds whose inputs are fixed.",
+        "deployment",
+        deployments(|it| it.open.round),
+    );
+    let published = deployments(|it| it.published.map_or(0, |window| window.round + 1));
+    page.each("published_rounds", "Rounds with certified results, of any stage.", "deployment", published);
+
+    let workers = || status.workers.iter().map(|worker| (worker.address.clone(), worker));
+    page.each(
+        "worker_alive",
+        "Whether a worker reports.",
+        "worker",
+        workers().map(|(key, it)| (key, u8::from(it.alive))),
+    );
+    page.each(
+        "worker_shards",
+        "Shards placed on a worker.",
+        "worker",
+        workers().map(|(key, it)| (key, it.shards.len())),
+    );
+    page.each(
+        "worker_serving",
+        "Shards for which a worker takes bids.",
+        "worker",
+        workers().map(|(key, it)| (key, it.serving)),
+    );
+    Reading { ready, metrics: page.0 }
+}
+
+pub fn of_worker(ready: bool, counters: &Counters) -> Reading {
+    let mut page = Page::default();
+    page.one("ready", "Whether this node has caught up and takes its full part.", u8::from(ready));
+    page.one("sent_bytes_total", "Bytes written to links.", counters.sent_bytes);
+    page.one("bidders", "Bidders who are connected.", counters.bidders);
+    page.one("sheets_taken_total", "Sheets taken from bidders.", counters.sheets_taken);
+    page.one("sheets_refused_total", "Sheets refused.", counters.sheets_refused);
+    page.one("bids_cleared_total", "Bids computed on.", counters.bids_cleared);
+    page.one("and_gates_total", "ANDs computed on shares.", counters.and_gates);
+    page.one("triples_ready", "ANDs for which triples are in the pool.", counters.triples_ready);
+    page.one("shards_computed_total", "Shards of windows computed here.", counters.shards_computed);
+    page.one(
+        "shards_adopted_total",
+        "Shards of windows whose results came from a peer.",
+        counters.shards_adopted,
+    );
+    Reading { ready, metrics: page.0 }
+}
