@@ -1,0 +1,139 @@
+//! Who we are, and what we think of each peer.
+
+use crate::{Config, Sink, each::Each, wire::Message};
+use bulkhead_host::Host;
+use bulkhead_primitives::{Committee, OperatorId, Roster, SecretKey, Shard, Signed, Statement, Time};
+use bulkhead_sharing::{BlockName, Evidence, Seeds, Shape, triples::Block};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use std::sync::Arc;
+
+/// A peer may fetch again all that we ever sent, once, and beyond that so much a second.
+const RESEND_BYTES_A_SECOND: u64 = 8 << 20;
+/// What any request costs, so that fruitless ones are limited too.
+const REQUEST_BYTES: u64 = 1 << 10;
+
+pub struct Context {
+    pub host: Host,
+    pub roster: Roster,
+    pub committee: Committee,
+    pub me: OperatorId,
+    pub seeds: Arc<Seeds>,
+    pub shard: Shard,
+    pub shape: Shape,
+    key: SecretKey,
+    prefix: Bytes,
+    sink: Box<dyn Sink>,
+    peers: Mutex<Each<Peer>>,
+}
+
+#[derive(Default)]
+struct Peer {
+    named: bool,
+    /// How many of its vectors were wrong, signed or not.
+    lies: u32,
+    credit_bytes: u64,
+    credited_at: Time,
+}
+
+impl Context {
+    pub fn new(
+        Config { host, roster, key, seeds, shard, shape, prefix }: Config,
+        sink: Box<dyn Sink>,
+    ) -> Self {
+        let (committee, me) = (roster.committee(), seeds.operator());
+        assert!(
+            seeds.committee() == committee && roster.key(me) == Some(key.public()),
+            "the seeds are this key's"
+        );
+        Self { host, roster, committee, me, seeds, shard, shape, key, prefix, sink, peers: Mutex::default() }
+    }
+
+    pub fn peers(&self) -> impl Iterator<Item = OperatorId> + Clone + use<> {
+        self.committee.peers(self.me)
+    }
+
+    /// How many peers make a quorum with us.
+    pub fn enough_peers(&self) -> usize {
+        self.committee.quorum() - 1
+    }
+
+    pub fn block(&self, stream: u8, index: u32) -> Block {
+        let name =
+            BlockName { shard: self.shard, epoch: self.seeds.epoch(), shape: self.shape, stream, index };
+        Block::new(&self.seeds, name)
+    }
+
+    pub fn sign<T: Statement>(&self, statement: T) -> Signed<T> {
+        Signed::new(statement, &self.roster, self.me, &self.key)
+    }
+
+    pub fn frame(&self, message: &Message) -> Bytes {
+        message.encode(&self.prefix)
+    }
+
+    pub fn send(&self, to: OperatorId, message: &Message) {
+        self.sink.send(to, self.frame(message));
+    }
+
+    /// Returns the frame.
+    pub fn broadcast(&self, message: &Message) -> Bytes {
+        let frame = self.frame(message);
+        // Each operator starts with its next neighbour, so that nobody is always served last.
+        let (earlier, later) =
+            (self.peers().filter(|&peer| peer < self.me), self.peers().filter(|&peer| peer > self.me));
+        later.chain(earlier).for_each(|peer| self.sink.send(peer, frame.clone()));
+        let mut peers = self.peers.lock();
+        self.peers().for_each(|peer| peers[peer].credit_bytes += frame.len() as u64 + 2 * REQUEST_BYTES);
+        frame
+    }
+
+    /// Charges for a request. If this is false, ignore it.
+    pub fn admit_request(&self, from: OperatorId) -> bool {
+        self.charge(from, REQUEST_BYTES)
+    }
+
+    /// Sends what a peer asked for, if it has not asked for too much.
+    pub fn resend(&self, to: OperatorId, bytes: usize, frame: impl FnOnce() -> Bytes) {
+        if self.charge(to, bytes as u64) {
+            self.sink.send(to, frame());
+        }
+    }
+
+    fn charge(&self, peer: OperatorId, bytes: u64) -> bool {
+        let (now, peer) = (self.host.now(), &mut self.peers.lock()[peer]);
+        let micros =
+            now.since(std::mem::replace(&mut peer.credited_at, now)).as_micros().min(1_000_000) as u64;
+        let room = RESEND_BYTES_A_SECOND.saturating_sub(peer.credit_bytes);
+        peer.credit_bytes += room.min(micros * RESEND_BYTES_A_SECOND / 1_000_000);
+        peer.credit_bytes.checked_sub(bytes).map(|left| peer.credit_bytes = left).is_some()
+    }
+
+    /// Returns whether that is news.
+    pub fn name(&self, operator: OperatorId) -> bool {
+        self.committee.contains(operator) && !std::mem::replace(&mut self.peers.lock()[operator].named, true)
+    }
+
+    pub fn is_named(&self, operator: OperatorId) -> bool {
+        self.peers.lock()[operator].named
+    }
+
+    pub fn is_suspect(&self, operator: OperatorId) -> bool {
+        let peer = &self.peers.lock()[operator];
+        peer.named || peer.lies > 0
+    }
+
+    /// Returns how many there have been.
+    pub fn count_lie(&self, operator: OperatorId) -> u32 {
+        let peer = &mut self.peers.lock()[operator];
+        peer.lies = peer.lies.saturating_add(1);
+        peer.lies
+    }
+
+    pub fn accuse(&self, evidence: Evidence) {
+        if self.name(evidence.accused()) {
+            tracing::warn!(path = "joint-evidence", shard = %self.shard, "{} signed a lie", evidence.accused());
+            self.sink.accuse(evidence);
+        }
+    }
+}

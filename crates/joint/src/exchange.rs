@@ -1,0 +1,167 @@
+//! The vectors of one stream: those that we sent, and those that wait to be opened or audited.
+
+use crate::{context::Context, each::Each, overdue::Overdue, wire::Message};
+use bulkhead_primitives::{OperatorId, Signature};
+use bulkhead_sharing::opening::VectorName;
+use bytes::Bytes;
+use std::collections::{BTreeMap, VecDeque};
+
+/// How many vectors of one layer are sent before the first of them is opened. So many are always buffered.
+pub const WINDOW: usize = 8;
+/// What is buffered from a peer that is further ahead than that. The rest is asked for when it is needed.
+const AHEAD_BYTES: usize = 4 << 20;
+/// What a buffered vector costs beyond its shares.
+const VECTOR_OVERHEAD_BYTES: usize = 512;
+const MOST_ASKED_AT_ONCE: u8 = 16;
+/// For so many openings, vectors that come too late to be used are still checked for lies.
+const AUDIT_LAG: usize = 8;
+
+#[derive(Clone)]
+pub struct Received {
+    pub sender: OperatorId,
+    pub signature: Signature,
+    pub shares: Bytes,
+}
+
+/// An opening whose value is known.
+pub struct Settled {
+    pub name: VectorName,
+    /// The senders whose vectors gave the value.
+    pub right: Vec<OperatorId>,
+    pub vectors: Vec<Received>,
+}
+
+#[derive(Default)]
+struct Peer {
+    /// The first vector that it sent for each opening still to come. An honest peer has only one.
+    ahead: BTreeMap<u32, Received>,
+    ahead_bytes: usize,
+    /// It has sent all vectors below this, and those that we lack will not come unasked.
+    missed: u32,
+    /// We have asked for those below this.
+    asked: u32,
+}
+
+pub struct Exchange {
+    stream: u8,
+    /// Our frames, by index.
+    sent: Vec<Bytes>,
+    /// The first opening whose value is not known.
+    next: u32,
+    /// Present while the stream waits for `next`.
+    waiting: Option<Overdue>,
+    peers: Each<Peer>,
+    /// The openings just before `next`.
+    settled: VecDeque<Settled>,
+    next_at_last_tick: u32,
+}
+
+impl Exchange {
+    pub fn new(stream: u8) -> Self {
+        let (sent, peers, settled) = Default::default();
+        Self { stream, sent, next: 0, waiting: None, peers, settled, next_at_last_tick: 0 }
+    }
+
+    pub fn sent_vectors(&self) -> u32 {
+        self.sent.len() as u32
+    }
+
+    pub fn note_sent(&mut self, frame: Bytes) {
+        self.sent.push(frame);
+    }
+
+    pub fn resend(&self, context: &Context, to: OperatorId, first: u32, count: u8) {
+        let frames = self.sent.iter().skip(first as usize).take(count.min(MOST_ASKED_AT_ONCE).into());
+        frames.for_each(|frame| context.resend(to, frame.len(), || frame.clone()));
+    }
+
+    /// Returns whether the next opening is now worth trying.
+    pub fn receive(&mut self, context: &Context, index: u32, vector: Received) -> bool {
+        let Some(distance) = index.checked_sub(self.next) else {
+            let settled = self.settled.iter_mut().find(|settled| settled.name.index == index);
+            if let Some(settled) =
+                settled.filter(|settled| settled.vectors.iter().all(|had| had.sender != vector.sender))
+            {
+                settled.vectors.push(vector);
+            }
+            return false;
+        };
+        let (peer, bytes) = (&mut self.peers[vector.sender], vector.shares.len() + VECTOR_OVERHEAD_BYTES);
+        if peer.ahead.contains_key(&index) {
+            return false;
+        }
+        if distance as usize >= WINDOW && peer.ahead_bytes + bytes > AHEAD_BYTES {
+            peer.missed = peer.missed.max(index.saturating_add(1));
+            peer.asked = peer.asked.min(index);
+            return false;
+        }
+        peer.ahead_bytes += bytes;
+        peer.ahead.insert(index, vector);
+        distance == 0 && self.arrived(context).count() >= context.enough_peers()
+    }
+
+    /// The peers' vectors for the next opening.
+    pub fn arrived(&self, context: &Context) -> impl Iterator<Item = &Received> {
+        context.peers().filter_map(|peer| self.peers[peer].ahead.get(&self.next))
+    }
+
+    /// Notes that what has arrived does not suffice.
+    pub fn wait(&mut self, context: &Context) {
+        self.waiting.get_or_insert_default();
+        context.peers().for_each(|peer| self.ask_if_missed(context, peer));
+    }
+
+    pub fn note_missed(&mut self, context: &Context, from: OperatorId, vectors: u32) {
+        self.peers[from].missed = self.peers[from].missed.max(vectors);
+        if self.waiting.is_some() {
+            self.ask_if_missed(context, from);
+        }
+    }
+
+    fn ask_if_missed(&mut self, context: &Context, peer: OperatorId) {
+        let Peer { asked, missed, .. } = self.peers[peer];
+        if (asked..missed).contains(&self.next) {
+            self.ask(context, peer);
+        }
+    }
+
+    fn ask(&mut self, context: &Context, from: OperatorId) {
+        let (peer, first) = (&mut self.peers[from], self.next);
+        let lacking =
+            (first..).take(MOST_ASKED_AT_ONCE.into()).take_while(|index| !peer.ahead.contains_key(index));
+        let count = lacking.count() as u8;
+        if count > 0 {
+            // What it has not sent yet, it will not send for this request.
+            peer.asked = (first + u32::from(count)).min(peer.missed.max(first + 1));
+            context.send(from, &Message::WantVectors { stream: self.stream, first, count });
+        }
+    }
+
+    /// Moves on from the next opening. Our own vector was among the `right` ones.
+    pub fn settle(&mut self, context: &Context, name: VectorName, own: Received, right: Vec<OperatorId>) {
+        let mut vectors = vec![own];
+        for peer in context.peers() {
+            let peer = &mut self.peers[peer];
+            if let Some(vector) = peer.ahead.remove(&self.next) {
+                peer.ahead_bytes -= vector.shares.len() + VECTOR_OVERHEAD_BYTES;
+                vectors.push(vector);
+            }
+        }
+        self.settled.push_back(Settled { name, right, vectors });
+        (self.next, self.waiting) = (self.next + 1, None);
+    }
+
+    pub fn due_for_audit(&mut self) -> Option<Settled> {
+        (self.settled.len() > AUDIT_LAG).then(|| self.settled.pop_front())?
+    }
+
+    /// Asks for what is overdue. If the stream has come to rest, returns all that is left to audit.
+    pub fn retry(&mut self, context: &Context) -> VecDeque<Settled> {
+        if self.waiting.as_mut().is_some_and(Overdue::tick) {
+            tracing::info!(path = "joint-ask-vectors", shard = %context.shard, stream = self.stream, index = self.next);
+            context.peers().for_each(|peer| self.ask(context, peer));
+        }
+        let at_rest = std::mem::replace(&mut self.next_at_last_tick, self.next) == self.next;
+        if at_rest { std::mem::take(&mut self.settled) } else { VecDeque::new() }
+    }
+}

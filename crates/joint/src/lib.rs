@@ -1,0 +1,222 @@
+//! One operator's part in computing on one shard of one window.
+//!
+//! A [`Computation`] makes triples with the operator's counterparts, ahead of need or on demand. Once the
+//! shard's inputs are agreed it hands out [`Stream`]s, each of which is a [`Joint`](bulkhead_sharing::Joint).
+//! The algebra is in `bulkhead_sharing`. This crate decides what to send when, and promises:
+//!
+//! - **It finishes whatever t operators do**, and however frames are lost, repeated or reordered. Whoever
+//!   lacks something asks again, and everyone answers for as long as its computation lives. So keep it until
+//!   the shard is certified, even when its own streams are done: a laggard may turn out to be needed.
+//! - **It keeps no durable state.** All that it signs is a pure function of the seeds and the inputs, so a
+//!   computation that is started again from nothing sends the same bytes.
+//! - **Timers decide only what is tried**: when to ask again, and when to stop waiting for all operators and
+//!   prove instead. No value and no accusation depends on one.
+//! - **A peer's reach is limited.** It can make us buffer a few megabytes for each stream, resend what we
+//!   sent at a limited rate, and prove or answer once for each block that an honest operator wants.
+//!
+//! Being named lowers no threshold. A named operator's word is looked at last, and only if the others' does
+//! not suffice.
+//!
+//! Memory grows with the work done, by three bits for each AND: what was sent, for laggards to ask for.
+
+mod audit;
+mod context;
+mod each;
+mod exchange;
+mod jobs;
+mod making;
+mod overdue;
+mod pool;
+mod stream;
+pub mod wire;
+
+pub use stream::Stream;
+pub use wire::MAX_FRAME_BYTES;
+
+use bulkhead_host::{Host, Task};
+use bulkhead_primitives::{Digest, OperatorId, Roster, SecretKey, Shard};
+use bulkhead_sharing::{CarryPads, Evidence, PadBook, Seeds, Shape};
+use bytes::Bytes;
+use context::Context;
+use exchange::Exchange;
+use parking_lot::Mutex;
+use pool::Pool;
+use std::{sync::Arc, time::Duration};
+use tokio::sync::Notify;
+use wire::Message;
+
+/// How often we look for what is overdue.
+const RETRY_TICK: Duration = Duration::from_millis(100);
+
+pub struct Config {
+    pub host: Host,
+    pub roster: Roster,
+    pub key: SecretKey,
+    /// This operator's, of the window's epoch.
+    pub seeds: Arc<Seeds>,
+    pub shard: Shard,
+    pub shape: Shape,
+    /// Goes in front of every frame, so that the caller can route frames without copying them.
+    pub prefix: Bytes,
+}
+
+/// Where a computation's output goes. Neither method may block, or call back into the computation.
+pub trait Sink: Send + Sync + 'static {
+    /// Sends a frame to that operator's counterpart, or loses it.
+    fn send(&self, to: OperatorId, frame: Bytes);
+
+    /// Called at most once for each operator, with evidence that holds.
+    fn accuse(&self, evidence: Evidence);
+}
+
+/// Dropping it stops all its work. Drop its streams with it, since they would wait for ever.
+pub struct Computation {
+    shared: Arc<Shared>,
+    _tasks: Vec<Task>,
+}
+
+/// What the computation's tasks and streams share. Nothing heavy is done under a lock.
+struct Shared {
+    context: Context,
+    pool: Mutex<Pool>,
+    signals: pool::Signals,
+    streams: Vec<Channel>,
+}
+
+/// One stream's openings.
+struct Channel {
+    exchange: Mutex<Exchange>,
+    /// Enough vectors may have arrived for the next opening.
+    arrived: Notify,
+}
+
+impl Computation {
+    /// Frames that were sent to us before this call need not be kept: they are asked for again.
+    pub fn start(config: Config, sink: impl Sink) -> Self {
+        let (host, streams) = (config.host.clone(), config.shape.streams());
+        let channel =
+            |stream| Channel { exchange: Mutex::new(Exchange::new(stream)), arrived: Notify::new() };
+        let shared = Arc::new(Shared {
+            context: Context::new(config, Box::new(sink)),
+            pool: Mutex::new(Pool::new(streams)),
+            signals: pool::Signals::new(streams),
+            streams: (0..streams).map(channel).collect(),
+        });
+        let workers = host.parallelism().clamp(1, 2 * usize::from(streams));
+        let mut tasks: Vec<_> = (0..workers).map(|_| host.spawn_heavy(pool::work(shared.clone()))).collect();
+        tasks.push(host.spawn(pool::lose_patience(shared.clone())));
+        tasks.push(host.spawn(retry(shared.clone())));
+        shared.context.broadcast(&Message::Hello);
+        Self { shared, _tasks: tasks }
+    }
+
+    /// Takes a frame, without its prefix, from a link that only `from` can have written to. It is quick.
+    pub fn deliver(&self, from: OperatorId, frame: Bytes) {
+        let context = &self.shared.context;
+        if context.peers().any(|peer| peer == from)
+            && let Ok(message) = Message::decode(frame)
+            && message.fits(from, context.shard, context.shape)
+        {
+            self.shared.receive(from, message);
+        }
+    }
+
+    /// Makes triples for so many ANDs in all, evenly over the streams. Operators need not want the same:
+    /// each joins in whatever t + 1 others are making.
+    pub fn want(&self, ands: u64) {
+        /// The rest is made on demand. A triple that is ready takes two bits.
+        const MOST_AHEAD: u64 = 1 << 30;
+        let shape = self.shared.context.shape;
+        let blocks = ands.min(MOST_AHEAD).div_ceil(shape.block_ands() * u64::from(shape.streams())) as u32;
+        self.shared
+            .with_pool(|pool, turn| (0..shape.streams()).for_each(|stream| pool.want(turn, stream, blocks)));
+    }
+
+    /// How many triples are made and not yet taken by a stream.
+    pub fn ready_ands(&self) -> u64 {
+        self.shared.pool.lock().ready_blocks() * self.shared.context.shape.block_ands()
+    }
+
+    /// Says that there is evidence against an operator.
+    pub fn name(&self, operator: OperatorId) {
+        self.shared.context.name(operator);
+    }
+
+    /// The shard's streams, in order; `None` if they were handed out before, since masks serve only once.
+    ///
+    /// Call it only when the log has fixed the inputs of the whole window. `inputs` must be a hash of all that
+    /// decides the streams' calls. `previous` are the carry pads of the window before, under that window's own
+    /// epoch; they may be absent only if nothing reads them.
+    pub fn evaluate(
+        &self,
+        inputs: Digest,
+        pads: Arc<PadBook>,
+        previous: Option<CarryPads>,
+    ) -> Option<Vec<Stream>> {
+        self.shared.with_pool(|pool, turn| pool.begin_evaluation(turn)).then_some(())?;
+        let previous = previous.map(Arc::new);
+        let stream =
+            |number| Stream::new(self.shared.clone(), number, inputs, pads.clone(), previous.clone());
+        Some((0..self.shared.context.shape.streams()).map(stream).collect())
+    }
+}
+
+impl Shared {
+    fn channel(&self, stream: u8) -> &Channel {
+        &self.streams[usize::from(stream)]
+    }
+
+    fn receive(&self, from: OperatorId, message: Message) {
+        let context = &self.context;
+        if message.is_request() && !context.admit_request(from) {
+            return;
+        }
+        match message {
+            Message::Hello => {
+                (0..context.shape.streams()).for_each(|stream| self.tell_progress(from, stream))
+            }
+            Message::Progress { stream, blocks, vectors } => {
+                self.with_pool(|pool, turn| pool.note_missed(turn, from, stream, blocks));
+                self.channel(stream).exchange.lock().note_missed(context, from, vectors);
+            }
+            Message::Block { stream, index, part } => {
+                let is_request = matches!(part, wire::Part::Want(_));
+                self.with_pool(|pool, turn| pool.receive(turn, from, stream, index, part));
+                if is_request {
+                    self.tell_progress(from, stream);
+                }
+            }
+            Message::Vector { name, signature, shares } => {
+                let channel = self.channel(name.stream);
+                let vector = exchange::Received { sender: from, signature, shares };
+                if channel.exchange.lock().receive(context, name.index, vector) {
+                    channel.arrived.notify_one();
+                }
+            }
+            Message::WantVectors { stream, first, count } => {
+                self.channel(stream).exchange.lock().resend(context, from, first, count);
+                self.tell_progress(from, stream);
+            }
+        }
+    }
+
+    /// Lets a peer that has fallen behind ask for each thing at once, and not after a wait.
+    fn tell_progress(&self, to: OperatorId, stream: u8) {
+        let blocks = self.pool.lock().started_blocks(stream);
+        let vectors = self.channel(stream).exchange.lock().sent_vectors();
+        if blocks > 0 || vectors > 0 {
+            self.context.send(to, &Message::Progress { stream, blocks, vectors });
+        }
+    }
+}
+
+async fn retry(shared: Arc<Shared>) {
+    loop {
+        shared.context.host.sleep(RETRY_TICK).await;
+        shared.with_pool(Pool::retry);
+        for channel in &shared.streams {
+            let settled = channel.exchange.lock().retry(&shared.context);
+            settled.iter().for_each(|opening| audit::audit(&shared.context, opening));
+        }
+    }
+}

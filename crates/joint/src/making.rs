@@ -1,0 +1,305 @@
+//! One block of triples at one operator.
+//!
+//! ```text
+//! products ──> all operators' agree ───────────────────────────────> corrections
+//!    └─ somebody wants proofs ──> claim ──> answers ──> a quorum upheld ──┘
+//! ```
+//!
+//! Having the corrections does not end it. Cheaters can show their products to some honest operators only,
+//! and the rest then need those operators' claims and answers. Each heavy step is done at most once for each
+//! operator, whoever asks and however often.
+
+use crate::{
+    context::Context,
+    each::Each,
+    jobs::{Done, Job},
+    overdue::Overdue,
+    wire::{Message, Part, Want},
+};
+use bulkhead_primitives::{OperatorId, Signed};
+use bulkhead_sharing::{
+    proof::{Answer, Claim},
+    triples::Corrections,
+};
+use bytes::Bytes;
+use std::sync::Arc;
+
+/// How far we have got with an operator's claim.
+#[derive(Default, Clone, Copy, PartialEq, Eq)]
+enum Standing {
+    #[default]
+    Unanswered,
+    Refused,
+    Answered,
+    Upheld,
+}
+
+/// What we have from one operator, ourselves included.
+#[derive(Default)]
+struct Contribution {
+    /// Those of its claim, if it has made one. A peer's are dropped once we have no more use for them.
+    products: Option<Bytes>,
+    /// Only its first. An honest operator has no other.
+    claim: Option<Arc<Signed<Claim>>>,
+    standing: Standing,
+    /// To its claim, the first from each verifier.
+    answers: Vec<Signed<Answer>>,
+    /// How many of those have been judged.
+    judged: usize,
+    /// Whether we have asked it without waiting, since we last changed what we want.
+    asked: bool,
+}
+
+/// What became of a block in one step, as far as the pool cares.
+pub enum Event {
+    AllAgreed(Corrections),
+    AllDisagreed,
+    Proved(Corrections),
+}
+
+#[derive(Default)]
+pub struct Making {
+    stream: u8,
+    index: u32,
+    operators: Each<Contribution>,
+    /// A job is running.
+    busy: bool,
+    checked_all: bool,
+    proving: bool,
+    /// Somebody is stuck, so every claim is answered at once, even a named operator's.
+    stuck: bool,
+    pub finished: bool,
+    overdue: Overdue,
+    /// For how many ticks a quorum of products has waited for the rest.
+    pub patience_spent: u32,
+}
+
+impl Making {
+    pub fn new(stream: u8, index: u32) -> Self {
+        Self { stream, index, ..Self::default() }
+    }
+
+    fn message(&self, part: Part) -> Message {
+        Message::Block { stream: self.stream, index: self.index, part }
+    }
+
+    pub fn start_proving(&mut self, context: &Context) {
+        if !std::mem::replace(&mut self.proving, true) {
+            context.peers().for_each(|peer| self.operators[peer].asked = false);
+        }
+    }
+
+    /// Whether proofs could finish this block, while we are still hoping for everyone's products.
+    pub fn awaits_stragglers(&self, context: &Context) -> bool {
+        let arrived =
+            context.committee.operators().filter(|&at| self.operators[at].products.is_some()).count();
+        !self.finished
+            && !self.proving
+            && (context.committee.quorum()..context.committee.size()).contains(&arrived)
+    }
+
+    pub fn receive(&mut self, context: &Context, from: OperatorId, part: Part) {
+        let (named, sender) = (context.is_named(from), &mut self.operators[from]);
+        match part {
+            Part::Products { products } if !self.finished && sender.claim.is_none() => {
+                sender.products.get_or_insert(products);
+            }
+            Part::Claim { claim, products }
+                if sender.claim.is_none() && (!named || !self.finished || self.stuck) =>
+            {
+                (sender.claim, sender.products) = (Some(claim), Some(products));
+                if !named {
+                    self.start_proving(context);
+                }
+            }
+            Part::Products { .. } | Part::Claim { .. } => {}
+            Part::Answers(answers) => self.add_answers(answers),
+            Part::Want(want) => {
+                self.resend(context, from, want);
+                if !named && want != Want::Products {
+                    self.help(context, want);
+                }
+            }
+        }
+    }
+
+    fn add_answers(&mut self, answers: Vec<(OperatorId, Signed<Answer>)>) {
+        for (prover, answer) in answers {
+            let had = &mut self.operators[prover].answers;
+            if answer.signer != prover && had.iter().all(|had| had.signer != answer.signer) {
+                had.push(answer);
+            }
+        }
+    }
+
+    fn resend(&self, context: &Context, to: OperatorId, want: Want) {
+        let own = &self.operators[context.me];
+        let part = match (want, own.products.clone(), &own.claim) {
+            (Want::Products, Some(products), _) => Part::Products { products },
+            (Want::Claim, Some(products), Some(claim)) => Part::Claim { claim: claim.clone(), products },
+            (Want::Answers, Some(_), Some(_)) => {
+                let answer = |prover| Some((prover, self.answer(context.me, prover)?.clone()));
+                Part::Answers(context.peers().filter_map(answer).collect())
+            }
+            _ => return,
+        };
+        let bytes = if want == Want::Answers { 0 } else { context.shape.block_bytes() };
+        context.resend(to, bytes, || context.frame(&self.message(part)));
+    }
+
+    fn answer(&self, verifier: OperatorId, prover: OperatorId) -> Option<&Signed<Answer>> {
+        self.operators[prover].answers.iter().find(|answer| answer.signer == verifier)
+    }
+
+    /// Does what a peer needs of us and we have not done yet.
+    fn help(&mut self, context: &Context, want: Want) {
+        self.start_proving(context);
+        if want == Want::Answers && self.operators[context.me].claim.is_some() {
+            // We cannot answer a claim that never reached us, and if we have finished nothing else asks for it.
+            self.stuck = true;
+            let silent =
+                context.peers().filter(|&peer| self.finished && self.operators[peer].claim.is_none());
+            silent.for_each(|peer| context.send(peer, &self.message(Part::Want(Want::Claim))));
+        }
+    }
+
+    /// Asks a peer whose messages are known to have gone astray, unless we already have.
+    pub fn ask_once(&mut self, context: &Context, peer: OperatorId) {
+        if !self.finished && !std::mem::replace(&mut self.operators[peer].asked, true) {
+            self.ask(context, peer);
+        }
+    }
+
+    pub fn retry(&mut self, context: &Context) {
+        if !self.finished && self.overdue.tick() {
+            self.stuck |= self.proving;
+            context.peers().for_each(|peer| self.ask(context, peer));
+        }
+    }
+
+    fn ask(&self, context: &Context, peer: OperatorId) {
+        let want = |want| context.send(peer, &self.message(Part::Want(want)));
+        if !self.proving {
+            if self.operators[peer].products.is_none() {
+                want(Want::Products);
+            }
+            return;
+        }
+        if self.operators[peer].claim.is_none() {
+            want(Want::Claim);
+        }
+        let undecided =
+            |prover| matches!(self.operators[prover].standing, Standing::Unanswered | Standing::Answered);
+        if context
+            .peers()
+            .any(|prover| prover != peer && undecided(prover) && self.answer(peer, prover).is_none())
+        {
+            want(Want::Answers);
+        }
+    }
+
+    /// The next heavy step, if there is one and none is running.
+    pub fn next_job(&self, context: &Context) -> Option<Job> {
+        let own = &self.operators[context.me];
+        if self.busy {
+            None
+        } else if self.proving && own.claim.is_none() {
+            Some(Job::Prove)
+        } else if own.products.is_none() {
+            Some(Job::Multiply)
+        } else {
+            self.finishing(context).or_else(|| self.answering(context)).or_else(|| self.judging(context))
+        }
+    }
+
+    pub fn take_job(&mut self, context: &Context) -> Option<Job> {
+        let job = self.next_job(context)?;
+        if let Job::Judge(claims) = &job {
+            claims.iter().for_each(|(claim, answers)| self.operators[claim.signer].judged = answers.len());
+        }
+        self.busy = true;
+        Some(job)
+    }
+
+    fn finishing(&self, context: &Context) -> Option<Job> {
+        if self.finished {
+            return None;
+        }
+        let products = |operator| Some((operator, self.operators[operator].products.clone()?));
+        if !self.checked_all
+            && let Some(all) = context.committee.operators().map(products).collect()
+        {
+            return Some(Job::CheckAll(all));
+        }
+        let upheld = context.peers().filter(|&peer| self.operators[peer].standing == Standing::Upheld);
+        let proved: Vec<_> = [context.me].into_iter().chain(upheld).filter_map(products).collect();
+        (proved.len() >= context.committee.quorum()).then_some(Job::CombineProved(proved))
+    }
+
+    /// Claims are cheaper to answer together, and fewer than a quorum are of no use, so we wait for that many.
+    fn answering(&self, context: &Context) -> Option<Job> {
+        let heeded = |&peer: &OperatorId| {
+            self.operators[peer].claim.is_some() && (self.stuck || !context.is_named(peer))
+        };
+        if !self.stuck && context.peers().filter(heeded).count() < context.enough_peers() {
+            return None;
+        }
+        let unanswered = context.peers().filter(heeded).map(|peer| &self.operators[peer]);
+        let unanswered = unanswered.filter(|prover| prover.standing == Standing::Unanswered);
+        let claims: Vec<_> =
+            unanswered.filter_map(|prover| prover.claim.clone().zip(prover.products.clone())).collect();
+        (!claims.is_empty()).then_some(Job::Answer(claims))
+    }
+
+    /// Only a claim that we have answered is judged, for only then do we know that its products are its own.
+    fn judging(&self, context: &Context) -> Option<Job> {
+        let mut claims = Vec::new();
+        for peer in context.peers() {
+            let prover = &self.operators[peer];
+            let news = prover.answers.len() > prover.judged && prover.answers.len() >= context.enough_peers();
+            if news && matches!(prover.standing, Standing::Answered | Standing::Upheld) {
+                claims.extend(prover.claim.clone().map(|claim| (claim, prover.answers.clone())));
+            }
+        }
+        (!claims.is_empty()).then_some(Job::Judge(claims))
+    }
+
+    pub fn finish_job(&mut self, context: &Context, done: Done) -> Option<Event> {
+        self.busy = false;
+        let (own, mut event) = (&mut self.operators[context.me], None);
+        match done {
+            Done::Multiplied(products) => own.products = Some(products),
+            Done::Proved(products, claim) => (own.products, own.claim) = (Some(products), Some(claim)),
+            Done::CheckedAll(corrections) => {
+                self.checked_all = true;
+                event = Some(corrections.map_or(Event::AllDisagreed, Event::AllAgreed));
+            }
+            Done::Answered { answers, refused } => {
+                answers.iter().for_each(|&(prover, _)| self.operators[prover].standing = Standing::Answered);
+                refused.iter().for_each(|&prover| self.operators[prover].standing = Standing::Refused);
+                self.add_answers(answers);
+            }
+            Done::Upheld(provers) => {
+                provers.iter().for_each(|&prover| self.operators[prover].standing = Standing::Upheld)
+            }
+            Done::Combined(corrections) => event = Some(Event::Proved(corrections)),
+        }
+        self.finished |= matches!(event, Some(Event::AllAgreed(_) | Event::Proved(_)));
+        if self.finished {
+            self.drop_products(context);
+        }
+        event
+    }
+
+    /// Keeps only the products that we may still have to answer for.
+    fn drop_products(&mut self, context: &Context) {
+        for peer in context.peers() {
+            let prover = &mut self.operators[peer];
+            if prover.standing != Standing::Unanswered {
+                prover.products = None;
+            } else if prover.claim.is_none() || (context.is_named(peer) && !self.stuck) {
+                (prover.claim, prover.products) = (None, None);
+            }
+        }
+    }
+}

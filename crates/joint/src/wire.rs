@@ -1,0 +1,151 @@
+//! What counterparts send each other. Every message may be lost, repeated or overtaken.
+//!
+//! A frame is the message in postcard, followed by its bulk, if it has any, so that bulk is never copied in.
+
+use bulkhead_primitives::{Committee, OperatorId, Shard, Signature, Signed, codec::Malformed};
+use bulkhead_sharing::{
+    Shape,
+    opening::VectorName,
+    proof::{Answer, Claim},
+};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+/// No honest frame is longer, without its prefix.
+pub const MAX_FRAME_BYTES: usize = 2 * Shape::LARGEST.block_bytes() + 1024;
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Message {
+    /// "I have just started, with nothing."
+    Hello,
+    /// "I have started so many blocks and sent so many vectors; if you lack any, ask."
+    Progress {
+        stream: u8,
+        blocks: u32,
+        vectors: u32,
+    },
+    /// About one block of triples.
+    Block {
+        stream: u8,
+        index: u32,
+        part: Part,
+    },
+    /// Shares to be opened. The signature is on their [`Vector`](bulkhead_sharing::opening::Vector), and is
+    /// verified only if they turn out to be wrong.
+    Vector {
+        name: VectorName,
+        signature: Signature,
+        #[serde(skip)]
+        shares: Bytes,
+    },
+    WantVectors {
+        stream: u8,
+        first: u32,
+        count: u8,
+    },
+}
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Part {
+    /// Unsigned, since they are believed only if all operators' agree.
+    Products {
+        #[serde(skip)]
+        products: Bytes,
+    },
+    /// It also asks everyone for their own claims, and for answers.
+    Claim {
+        claim: Arc<Signed<Claim>>,
+        #[serde(skip)]
+        products: Bytes,
+    },
+    /// By prover. The signatures are verified only if there is a lie.
+    Answers(Vec<(OperatorId, Signed<Answer>)>),
+    Want(Want),
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Want {
+    Products,
+    Claim,
+    Answers,
+}
+
+impl Message {
+    /// The frame, behind `prefix`.
+    pub fn encode(&self, prefix: &[u8]) -> Bytes {
+        let bulk = match self {
+            Self::Vector { shares: bulk, .. }
+            | Self::Block {
+                part: Part::Products { products: bulk } | Part::Claim { products: bulk, .. },
+                ..
+            } => &bulk[..],
+            _ => &[],
+        };
+        [prefix, &bulkhead_primitives::codec::encode(self), bulk].concat().into()
+    }
+
+    pub fn decode(frame: Bytes) -> Result<Self, Malformed> {
+        if frame.len() > MAX_FRAME_BYTES {
+            return Err(Malformed);
+        }
+        let (mut message, rest) = postcard::take_from_bytes::<Self>(&frame).map_err(|_| Malformed)?;
+        match message.bulk_mut() {
+            Some(bulk) => *bulk = frame.slice_ref(rest),
+            None if rest.is_empty() => {}
+            None => return Err(Malformed),
+        }
+        Ok(message)
+    }
+
+    /// The shares or products, if the message has any.
+    pub fn bulk_mut(&mut self) -> Option<&mut Bytes> {
+        match self {
+            Self::Vector { shares: bulk, .. }
+            | Self::Block {
+                part: Part::Products { products: bulk } | Part::Claim { products: bulk, .. },
+                ..
+            } => Some(bulk),
+            _ => None,
+        }
+    }
+
+    /// Whether it makes us send something.
+    pub(crate) fn is_request(&self) -> bool {
+        matches!(self, Self::Hello | Self::WantVectors { .. } | Self::Block { part: Part::Want(_), .. })
+    }
+
+    /// Whether `from` could honestly have sent this: in its own name, and within every limit.
+    pub(crate) fn fits(&self, from: OperatorId, shard: Shard, shape: Shape) -> bool {
+        match self {
+            Self::Hello => true,
+            Self::Progress { stream, .. } | Self::WantVectors { stream, .. } => *stream < shape.streams(),
+            Self::Block { stream, part, .. } => *stream < shape.streams() && part.fits(from, shape),
+            Self::Vector { name, shares, .. } => {
+                name.shard == shard
+                    && name.stream < shape.streams()
+                    && shares.len() <= 2 * shape.block_bytes()
+            }
+        }
+    }
+}
+
+impl Part {
+    fn fits(&self, from: OperatorId, shape: Shape) -> bool {
+        match self {
+            Self::Products { products } => products.len() == shape.block_bytes(),
+            Self::Claim { claim, products } => {
+                claim.signer == from
+                    && claim.statement.steps.len() <= Claim::max_steps()
+                    && products.len() == shape.block_bytes()
+            }
+            Self::Answers(answers) => {
+                answers.len() < Committee::Seven.size()
+                    && answers
+                        .iter()
+                        .all(|(prover, answer)| answer.signer == from && Committee::Seven.contains(*prover))
+            }
+            Self::Want(_) => true,
+        }
+    }
+}
