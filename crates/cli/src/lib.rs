@@ -3,7 +3,9 @@
 //! The exit code is 0 when the work is done, 1 when it was refused or went wrong (with the reason on
 //! standard error), and 2 for bad usage.
 
+pub mod access;
 pub mod commands;
+pub mod deployment;
 pub mod files;
 pub mod node;
 pub mod supervisor;

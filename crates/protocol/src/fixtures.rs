@@ -44,8 +44,7 @@ pub fn ledger(shards: u16) -> Ledger {
         hash: Digest::ZERO,
         form: Form { stages: 1, parameters: 1, party_words: vec![0], inputs: vec![offers, terms] },
         shards,
-        streams: 1,
-        block_words: 8,
+        shape: bulkhead_sharing::Shape::SMALL,
     });
     let bidder = |party| Bidder { party, key: bidder_key(party).public().clone(), quota_bytes: QUOTA_BYTES };
     let parameters = vec![vec![party(0).to_word()]; AUCTIONS as usize];

@@ -2,6 +2,7 @@
 
 use crate::form::Form;
 use bulkhead_primitives::{AuctionId, DeploymentId, Digest, Party, PublicKey, Statement, Time, Window};
+use bulkhead_sharing::Shape;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -63,10 +64,7 @@ pub struct Program {
     pub form: Form,
     /// Auction `k` is in shard `k % shards`.
     pub shards: u16,
-    /// How many batches of one shard are computed side by side.
-    pub streams: u16,
-    /// How many 64-bit words of triples make a block.
-    pub block_words: u32,
+    pub shape: Shape,
 }
 
 impl Program {

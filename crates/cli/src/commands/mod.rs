@@ -20,6 +20,8 @@ macro_rules! subcommands {
 // For the author of a rule.
 
 // For trying a rule on one machine.
+pub mod audit;
+pub mod run;
 
 // For a bidder.
 
@@ -34,6 +36,8 @@ subcommands! {
     // For the author of a rule.
 
     // For trying a rule on one machine.
+    Run => run,
+    Audit => audit,
 
     // For a bidder.
 

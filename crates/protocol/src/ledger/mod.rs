@@ -219,8 +219,7 @@ impl Ledger {
                     self.deployment_named(&program.name).is_none(),
                     "a deployment has that name already",
                 )?;
-                let sizes = [program.shards.into(), program.streams.into(), program.block_words];
-                require(!sizes.contains(&0) && program.form.stages > 0, "one of the program's sizes is zero")
+                require(program.shards > 0 && program.form.stages > 0, "one of the program's sizes is zero")
             }
             Change::Admit { deployment, bidders } => self.known(*deployment)?.allows_admitting(bidders),
             Change::Revoke { deployment, party } => {

@@ -1,0 +1,42 @@
+use crate::files;
+use anyhow::{Result, ensure};
+use bulkhead_harness::record::PublicRecord;
+use bulkhead_protocol::genesis::Cluster;
+use std::{io::Write, path::PathBuf};
+
+/// Check a public record offline: certificates, order, agreed sets and evidence
+///
+/// Every byte of DIR/record/ must follow from the operators' signatures.
+#[derive(Debug, clap::Args)]
+pub struct Arguments {
+    /// What `bulkhead run --out` wrote, or the record's own folder
+    dir: PathBuf,
+    /// Also insist that the operators are those of this cluster.toml
+    #[arg(long, value_name = "FILE")]
+    cluster: Option<PathBuf>,
+    /// Print the findings as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    let Arguments { dir, cluster, json } = arguments;
+    let folder = if dir.join("record.json").exists() { dir } else { dir.join("record") };
+    let found = PublicRecord::audit_folder(&folder)?;
+    if let Some(file) = cluster {
+        let keys = files::read_toml::<Cluster>(&file)?.keys();
+        ensure!(found.operators == keys, "the record is not signed by the operators of {}", file.display());
+    }
+
+    let mut out = std::io::stdout().lock();
+    if json {
+        return Ok(writeln!(out, "{}", serde_json::to_string_pretty(&found)?)?);
+    }
+    writeln!(out, "The record of `{}` is sound.", found.deployment)?;
+    writeln!(out, "cluster  {} ({} operators)", found.genesis, found.operators.len())?;
+    writeln!(out, "program  {}", found.program)?;
+    writeln!(out, "windows  {}, with {} results", found.windows, found.results)?;
+    writeln!(out, "bids     {}, on {} sheets", found.bids, found.sheets)?;
+    let named: Vec<_> = found.named.into_iter().chain(found.named_bidders).collect();
+    Ok(writeln!(out, "named    {}", if named.is_empty() { "nobody".into() } else { named.join(", ") })?)
+}

@@ -1,0 +1,107 @@
+use crate::deployment::{Compilation, Rule};
+use crate::{access, files};
+use anyhow::Result;
+use bulkhead_harness::{
+    local::{self, Launcher},
+    run::{Director, Finished, Run, Venue},
+};
+use bulkhead_protocol::{genesis::Cluster, operator::Policy};
+use bulkhead_workload::Workload;
+use std::{
+    io::Write,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+/// Play a workload through real clients, on a cluster of real processes
+///
+/// Starts the operators on this machine, deploys the program, sends every bid from its party's own client,
+/// and stops the operators. DIR gets results.jsonl, agreed/, history.jsonl, record/ and report.json.
+#[derive(Debug, clap::Args)]
+pub struct Arguments {
+    /// The program
+    pub file: PathBuf,
+    /// A folder with workload.json, auctions.csv and a CSV file for each input
+    pub workload: PathBuf,
+    /// Where to write what happened
+    #[arg(long, value_name = "DIR")]
+    pub out: PathBuf,
+    #[command(flatten)]
+    pub options: Options,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Options {
+    /// Close rounds by the clock, with the workload's times scaled to fit. Without it, bids go at full speed
+    /// and a round closes once all are saved
+    #[arg(long, value_name = "SECONDS", value_parser = seconds)]
+    pub window: Option<Duration>,
+    /// Worker processes for each operator
+    #[arg(long, value_name = "N", default_value_t = 1, conflicts_with = "cluster")]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..=1024))]
+    pub workers: u16,
+    /// Sign and send every bid as a sheet of its own
+    #[arg(long)]
+    pub singly: bool,
+    /// Use the running cluster that this cluster.toml describes
+    #[arg(long, value_name = "FILE")]
+    pub cluster: Option<PathBuf>,
+    #[command(flatten)]
+    pub admins: access::AdminKeys,
+    /// Precompute nothing before the close
+    #[arg(long, conflicts_with = "cluster")]
+    pub cold: bool,
+    #[command(flatten)]
+    pub compilation: Compilation,
+    /// Give up when any one step is overdue by this much
+    #[arg(long, value_name = "SECONDS", default_value = "600", value_parser = seconds)]
+    pub patience: Duration,
+}
+
+pub fn seconds(text: &str) -> Result<Duration, String> {
+    const YEAR: f64 = 365.0 * 24.0 * 3600.0;
+    let seconds = text.parse().ok().filter(|seconds| (0.001..=YEAR).contains(seconds));
+    seconds.map(Duration::from_secs_f64).ok_or_else(|| "expected a positive number of seconds".into())
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    run_with(arguments, local::launcher(&std::env::current_exe()?), &())
+}
+
+/// The same, with nodes and interference of the caller's choice.
+pub fn run_with(arguments: Arguments, launcher: Launcher, director: &dyn Director) -> Result<()> {
+    let Arguments { file, workload, out, options } = arguments;
+    let rule = options.compilation.compile_file(&file)?;
+    let workload = Workload::read(&workload, rule.interface())?;
+    let Finished { report, .. } = options.plan(&rule, workload, &out, launcher)?.run(director)?;
+    Ok(writeln!(std::io::stdout(), "{report}")?)
+}
+
+impl Options {
+    pub fn plan(&self, rule: &Rule, workload: Workload, out: &Path, launcher: Launcher) -> Result<Run> {
+        let mut name = rule.interface().name.clone();
+        let (venue, workers) = match &self.cluster {
+            None => {
+                let policy = Policy { cold: self.cold, ..Policy::default() };
+                (Venue::Local { workers: self.workers, policy, launcher }, self.workers.into())
+            }
+            Some(file) => {
+                // A name is deployed only once, and the cluster may have seen this program before.
+                name += &format!("-{:08x}", rand::random::<u32>());
+                let cluster: Cluster = files::read_toml(file)?;
+                let (admins, workers) = (self.admins.read(file, &cluster)?, access::most_workers(&cluster));
+                (Venue::Running { cluster, admins }, workers)
+            }
+        };
+        Ok(Run {
+            program: self.compilation.describe(&name, rule, workers),
+            engine: rule.engine.clone(),
+            workload: workload.into(),
+            out: out.into(),
+            venue,
+            window: self.window,
+            singly: self.singly,
+            patience: self.patience,
+        })
+    }
+}

@@ -1,0 +1,70 @@
+//! The choices that are made when a program is deployed, for every command that deploys one.
+
+use crate::files;
+use anyhow::{Result, anyhow};
+use bulkhead_compiler::{Network, Options, compile};
+use bulkhead_engine::Engine;
+use bulkhead_language::{Diagnostic, Source, interface::Interface};
+use bulkhead_protocol::motion::Program;
+use bulkhead_sharing::Shape;
+use std::{io::IsTerminal, path::Path, sync::Arc};
+
+#[derive(Debug, Clone, clap::Args)]
+#[command(next_help_heading = "Compiling and deploying")]
+pub struct Compilation {
+    /// Secret-share everything that can be, as a baseline for the compiler's choice of mechanisms
+    #[arg(long)]
+    pub naive: bool,
+    /// The round trip between operators to compile for
+    #[arg(long, value_name = "MILLISECONDS", value_parser = clap::value_parser!(u32).range(..=60_000))]
+    pub for_rtt_ms: Option<u32>,
+    /// The bandwidth of an operator to compile for
+    #[arg(long, value_name = "MBIT/S", value_parser = clap::value_parser!(u32).range(1..))]
+    pub for_mbit: Option<u32>,
+    /// How many shards a round's auctions fall into [default: one for each worker]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
+    pub shards: Option<u16>,
+    /// How many batches of one shard are computed side by side
+    #[arg(long, value_name = "N", default_value_t = Shape::STANDARD.streams())]
+    #[arg(value_parser = clap::value_parser!(u8).range(1..=i64::from(Shape::LARGEST.streams())))]
+    pub streams: u8,
+}
+
+/// A program that has compiled.
+pub struct Rule {
+    pub source: String,
+    pub engine: Engine,
+}
+
+impl Rule {
+    pub fn interface(&self) -> &Interface {
+        self.engine.program().interface()
+    }
+}
+
+impl Compilation {
+    pub fn compile_file(&self, path: &Path) -> Result<Rule> {
+        self.compile(Source { path: &path.display().to_string(), text: &files::read_text(path)? })
+    }
+
+    pub fn compile(&self, source: Source) -> Result<Rule> {
+        let usual = Network::default();
+        let network = Network {
+            round_trip_micros: self.for_rtt_ms.map_or(usual.round_trip_micros, |millis| millis * 1_000),
+            megabits_per_second: self.for_mbit.unwrap_or(usual.megabits_per_second),
+        };
+        let compiled =
+            compile(source.text, Options { naive: self.naive, network }).map_err(|diagnostics| {
+                anyhow!(Diagnostic::render_all(&diagnostics, source, std::io::stderr().is_terminal()))
+            })?;
+        Ok(Rule { source: source.text.into(), engine: Engine::new(Arc::new(compiled)) })
+    }
+
+    /// For operators that have at most so many workers.
+    pub fn describe(&self, name: &str, rule: &Rule, workers: usize) -> Program {
+        let shards = self.shards.unwrap_or(workers.clamp(1, u16::MAX.into()) as u16);
+        let doublings = Shape::STANDARD.block_groups().ilog2() as u8;
+        let shape = Shape::new(self.streams, doublings).unwrap_or(Shape::STANDARD);
+        bulkhead_deployment::describe(name, &rule.source, &rule.engine, shards, shape)
+    }
+}

@@ -1,0 +1,313 @@
+//! From orders to signed sheets.
+
+use crate::{
+    Client, Error, Listing, Verdict,
+    courier::Command,
+    diary::{Errand, Filled, Note},
+};
+use bulkhead_engine::{Prepared, Seat};
+use bulkhead_host::Rng;
+use bulkhead_primitives::{AuctionId, Epoch, Shard, Window};
+use bulkhead_protocol::{
+    bidder::{Reply, Request},
+    sheet::{Bid, Header, MAX_SHEET_BYTES, Sheet, SheetId},
+};
+use bulkhead_sharing::PadKeys;
+use rand::RngExt;
+use serde_json::Value as Json;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+use tokio::sync::oneshot;
+
+/// More orders than this are signed among the heavy tasks.
+const LIGHT_ORDERS: usize = 64;
+
+/// A bid, an amendment or a withdrawal.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Order {
+    pub auction: AuctionId,
+    /// The input's place among the program's.
+    pub input: u8,
+    pub slot: u8,
+    /// `None` takes a version above any that this party can have used, which is always safe. A caller that
+    /// gives versions answers for them: the same order again is a resend, and another under the same version
+    /// is equivocation.
+    pub version: Option<u64>,
+    /// `None` withdraws.
+    pub value: Option<Json>,
+}
+
+/// One sheet on its way. The client goes on with it whether or not the ticket is kept.
+pub struct Ticket {
+    pub sheet: SheetId,
+    /// The places, among the orders submitted, of those that this sheet carries.
+    pub orders: Vec<usize>,
+    verdict: oneshot::Receiver<Verdict>,
+}
+
+impl Ticket {
+    pub async fn verdict(self) -> Result<Verdict, Error> {
+        self.verdict.await.map_err(|_| Error::Stopped)
+    }
+}
+
+type Place = (Window, AuctionId, u8, u8);
+
+/// All that this party is known to have signed in the rounds that matter.
+pub(crate) struct Desk {
+    random: Rng,
+    /// Each version in each place, with its sheet and its row there.
+    signed: BTreeMap<Place, Vec<(Arc<Filled>, usize)>>,
+    /// For each shard that the operators have been asked about, a version above all from before this start.
+    floors: BTreeMap<Shard, u64>,
+}
+
+/// An order that is ready for a sheet.
+struct Row {
+    bid: Bid,
+    value: Option<String>,
+    prepared: Option<Prepared>,
+    orders: Vec<usize>,
+}
+
+/// What one call of [`Client::submit`] works with.
+struct Setting {
+    client: Client,
+    window: Window,
+    epoch: Epoch,
+    listing: Listing,
+    pad_keys: Arc<PadKeys>,
+}
+
+#[derive(Default)]
+struct Signing {
+    fresh: Vec<Arc<Filled>>,
+    carriers: BTreeMap<SheetId, Vec<usize>>,
+}
+
+impl Client {
+    /// Fetches what it takes to bid in these auctions, so that a later [`Self::submit`] need not.
+    /// False if some are not listed yet.
+    pub async fn get_ready(&self, round: u64, auctions: &[AuctionId]) -> bool {
+        if !auctions.is_empty() {
+            self.0.scribe.send(Errand::Open(round)).ok();
+        }
+        let (epoch, listing) = self.listing(round, auctions).await;
+        self.pad_keys(epoch).await;
+        auctions.iter().all(|auction| listing.contains_key(auction))
+    }
+
+    /// Runs this party's own program on the orders, and seals and signs them in as few sheets as it can.
+    /// If any order is bad, none is sent.
+    pub async fn submit(&self, window: Window, orders: Vec<Order>) -> Result<Vec<Ticket>, Error> {
+        let auctions: Vec<_> = orders.iter().map(|order| order.auction).collect();
+        let (epoch, listing) = self.listing(window.round, &auctions).await;
+        let pad_keys = self.pad_keys(epoch).await;
+        let mut desk = self.0.desk.clone().lock_owned().await;
+        for order in orders.iter().filter(|it| it.version.is_none() && listing.contains_key(&it.auction)) {
+            let shard = window.shard(self.program().shard_of(order.auction));
+            if !desk.floors.contains_key(&shard) {
+                self.recover(shard, &mut desk).await;
+            }
+        }
+        let setting = Setting { client: self.clone(), window, epoch, listing, pad_keys };
+        let is_light = orders.len() <= LIGHT_ORDERS;
+        let mut work = move || {
+            let signing = setting.sign(&orders, &mut desk)?;
+            Ok(setting.client.post(window.round, signing, &mut desk))
+        };
+        if is_light { work() } else { self.0.host.compute(work).await }
+    }
+
+    /// Writes the sheets down, and has them sent once they are durable.
+    fn post(&self, round: u64, Signing { fresh, carriers }: Signing, desk: &mut Desk) -> Vec<Ticket> {
+        for sheet in &fresh {
+            desk.remember(sheet);
+            self.0.scribe.send(Errand::Note(round, Note::Sheet(sheet.clone()))).ok();
+        }
+        let (mut commands, mut tickets) = (vec![Command::Post(fresh)], Vec::new());
+        for (sheet, orders) in carriers {
+            let (waiter, verdict) = oneshot::channel();
+            commands.push(Command::Await(sheet, waiter));
+            tickets.push(Ticket { sheet, orders, verdict });
+        }
+        let courier = self.0.courier.clone();
+        let send = move || commands.into_iter().for_each(|command| drop(courier.send(command)));
+        self.0.scribe.send(Errand::Sync(Box::new(send))).ok();
+        tickets
+    }
+
+    /// No process can know that its disk is current, so before it first chooses a version in a shard it takes
+    /// back the sheets that the operators hold under its own signature. Every saved sheet is with one of any
+    /// quorum. A cheater may be hiding an unsaved one, hence the random jump.
+    async fn recover(&self, shard: Shard, desk: &mut Desk) {
+        let is_answer =
+            move |reply: &Reply| matches!(reply, Reply::MySheets { shard: of, .. } if *of == shard);
+        let mut inquiry = self.0.board.ask_all(&Request::MySheets { shard }, is_answer);
+        let mut known: BTreeSet<SheetId> = desk.in_window(shard.window).map(|(sheet, _)| sheet.id).collect();
+        let mut fresh = Vec::new();
+        for _ in 0..self.committee().quorum() {
+            let (operator, reply) = inquiry.next().await;
+            inquiry.excuse(operator);
+            let Reply::MySheets { sheets, .. } = &*reply else { continue };
+            for sheet in
+                sheets.iter().filter(|it| (it.header.shard, it.header.party) == (shard, self.party()))
+            {
+                let id = sheet.id(self.roster().genesis());
+                if !known.contains(&id) && self.0.key.public().verify(&id, &sheet.signature) {
+                    tracing::info!(path = "sheet-recovered", %shard, "took back a sheet that the disk lacked");
+                    known.insert(id);
+                    let values = vec![None; sheet.header.bids.len()];
+                    fresh.push(Arc::new(Filled { id, sheet: sheet.clone(), values }));
+                }
+            }
+        }
+        self.post(shard.window.round, Signing { fresh, carriers: BTreeMap::new() }, desk);
+        let highest = desk.in_window(shard.window).map(|(it, row)| it.sheet.header.bids[*row].version).max();
+        let jump = desk.random.random_range(1..1 << 48);
+        desk.floors.insert(shard, highest.unwrap_or(0).saturating_add(jump));
+    }
+}
+
+impl Setting {
+    fn sign(&self, orders: &[Order], desk: &mut Desk) -> Result<Signing, Error> {
+        let (mut signing, mut complaints) = (Signing::default(), Vec::new());
+        let mut rows: BTreeMap<(AuctionId, u8, u8), Vec<Row>> = BTreeMap::new();
+        for (index, order) in orders.iter().enumerate() {
+            let neighbours = rows.entry((order.auction, order.input, order.slot)).or_default();
+            if let Err(reason) = self.take(index, order, neighbours, desk, &mut signing) {
+                complaints.push((index, reason));
+            }
+        }
+        if !complaints.is_empty() {
+            return Err(Error::Orders(complaints));
+        }
+
+        // Two bids with one place and version cannot share a sheet, so the second goes on another pile.
+        let mut piles: BTreeMap<(u16, usize), Vec<Row>> = BTreeMap::new();
+        for mut place in rows.into_values() {
+            place.sort_by_key(|row| row.bid.version);
+            let (mut previous, mut pile) = (None, 0);
+            for row in place {
+                pile = if previous.replace(row.bid.version) == Some(row.bid.version) { pile + 1 } else { 0 };
+                piles.entry((self.client.program().shard_of(row.bid.auction), pile)).or_default().push(row);
+            }
+        }
+        let inputs = self.client.program().form.inputs.iter();
+        let heaviest = inputs.map(|input| input.clear_bytes + input.sealed_bytes).max().unwrap_or(0);
+        let rows_max = (MAX_SHEET_BYTES as usize / 2 / (heaviest + size_of::<Bid>())).max(1);
+        for ((shard, _), mut pile) in piles {
+            for rows in pile.chunks_mut(rows_max) {
+                let sheet = Arc::new(self.fill(self.window.shard(shard), rows, &mut desk.random));
+                let orders = rows.iter().flat_map(|row| &row.orders);
+                signing.carriers.insert(sheet.id, orders.copied().collect());
+                signing.fresh.push(sheet);
+            }
+        }
+        Ok(signing)
+    }
+
+    /// Makes a row of an order, unless a row or a sheet already says the very same.
+    fn take(
+        &self,
+        index: usize,
+        order: &Order,
+        neighbours: &mut Vec<Row>,
+        desk: &mut Desk,
+        signing: &mut Signing,
+    ) -> Result<(), String> {
+        let Order { auction, input, slot, .. } = *order;
+        let seat = self.seat(order)?;
+        let earlier = desk.signed.get(&(self.window, auction, input, slot)).map_or(&[][..], Vec::as_slice);
+        let version = match order.version {
+            Some(version) => version,
+            None => {
+                let floor = desk.floors.get(&self.window.shard(self.client.program().shard_of(auction)));
+                let used = earlier.iter().map(|(filled, row)| filled.sheet.header.bids[*row].version);
+                let used = used.chain(neighbours.iter().map(|row| row.bid.version)).chain(floor.copied());
+                used.max().unwrap_or(0).checked_add(1).ok_or("this slot has run out of versions")?
+            }
+        };
+        let bid = Bid { auction, input, slot, version, withdrawn: order.value.is_none() };
+        let value = order.value.as_ref().map(Json::to_string);
+
+        let says_the_same = |(filled, row): &&(Arc<Filled>, usize)| {
+            filled.sheet.header.bids[*row] == bid && filled.values[*row] == value
+        };
+        if let Some((filled, _)) = earlier.iter().find(says_the_same) {
+            signing.carriers.entry(filled.id).or_default().push(index);
+        } else if let Some(row) = neighbours.iter_mut().find(|row| row.bid == bid && row.value == value) {
+            row.orders.push(index);
+        } else {
+            let engine = self.client.engine();
+            let prepare = |value| engine.prepare(&seat, input.into(), slot, value, &desk.random.random());
+            let prepared =
+                order.value.as_ref().map(prepare).transpose().map_err(|error| error.to_string())?;
+            neighbours.push(Row { bid, value, prepared, orders: vec![index] });
+        }
+        Ok(())
+    }
+
+    fn seat(&self, &Order { auction, input, slot, .. }: &Order) -> Result<Seat<'_>, String> {
+        let (window, party) = (self.window, self.client.party());
+        let parameters = self.listing.get(&auction);
+        let parameters =
+            parameters.ok_or_else(|| format!("round {} has no auction {auction}", window.round))?;
+        let form = self.client.program().form.inputs.get(usize::from(input));
+        match form.ok_or("the program has no such input")? {
+            form if form.stage != window.stage => Err("this input belongs to another stage".into()),
+            form if !form.may_come_from(party, parameters) => {
+                Err(format!("this party may not give this input in auction {auction}"))
+            }
+            form if u16::from(slot) >= form.slots => Err("this input has only slot 0".into()),
+            _ => Ok(Seat { window, auction, parameters, party }),
+        }
+    }
+
+    fn fill(&self, shard: Shard, rows: &mut [Row], random: &mut Rng) -> Filled {
+        let (mut clear, mut sealed) = (Vec::new(), Vec::new());
+        for prepared in rows.iter().filter_map(|row| row.prepared.as_ref()) {
+            clear.extend_from_slice(&prepared.clear);
+            sealed.extend_from_slice(&prepared.sealed);
+        }
+        let header = Header {
+            program: self.client.program().hash,
+            epoch: self.epoch,
+            shard,
+            party: self.client.party(),
+            salt: random.random(),
+            bids: rows.iter().map(|row| row.bid).collect(),
+            clear: clear.into(),
+        };
+        let genesis = self.client.roster().genesis();
+        self.pad_keys.seal(&header.digest(genesis), &mut sealed);
+        let sheet = Sheet::sign(header, sealed.into(), genesis, &self.client.0.key);
+        Filled { id: sheet.id(genesis), sheet, values: rows.iter_mut().map(|row| row.value.take()).collect() }
+    }
+}
+
+impl Desk {
+    pub fn new(random: Rng) -> Self {
+        Self { random, signed: BTreeMap::new(), floors: BTreeMap::new() }
+    }
+
+    pub fn remember(&mut self, filled: &Arc<Filled>) {
+        let Header { shard, bids, .. } = &filled.sheet.header;
+        for (row, bid) in bids.iter().enumerate() {
+            let place = (shard.window, bid.auction, bid.input, bid.slot);
+            self.signed.entry(place).or_insert_with(|| Vec::with_capacity(1)).push((filled.clone(), row));
+        }
+    }
+
+    pub fn forget_before(&mut self, window: Window) {
+        self.signed = self.signed.split_off(&(window, 0, 0, 0));
+        self.floors = self.floors.split_off(&window.shard(0));
+    }
+
+    fn in_window(&self, window: Window) -> impl Iterator<Item = &(Arc<Filled>, usize)> {
+        let places = (window, 0, 0, 0)..=(window, AuctionId::MAX, u8::MAX, u8::MAX);
+        self.signed.range(places).flat_map(|(_, versions)| versions)
+    }
+}

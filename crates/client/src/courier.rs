@@ -1,0 +1,340 @@
+//! Getting sheets saved.
+//!
+//! A sheet goes to every operator, and the same bytes go again to each whose receipt does not stand, until
+//! its fate is known. It is *saved* once five receipts stand together. It is *refused* once t + 1 operators
+//! give a reason that can never pass, so that one of them is honest. No timeout decides either.
+
+use crate::{
+    diary::{Errand, Filled, Note},
+    observer::{Event, Reporter},
+    switchboard::Switchboard,
+};
+use bulkhead_host::Host;
+use bulkhead_primitives::{OperatorId, Roster, Time, Window, codec};
+use bulkhead_protocol::{
+    bidder::{Reply, Request},
+    receipt::{Receipt, Tally},
+    sheet::{MAX_SHEET_BYTES, Refusal, SheetId},
+};
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use tokio::sync::{mpsc, oneshot};
+
+/// How long a sheet waits for receipts before it is sent again. The wait doubles each time, so that a
+/// cluster that is merely busy is not made busier.
+const PAUSE_MIN: Duration = Duration::from_secs(2);
+const PAUSE_MAX: Duration = Duration::from_secs(8);
+/// The first wait after an operator has asked for the sheet again.
+const PAUSE_SHORT: Duration = Duration::from_millis(50);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fate {
+    /// It will count.
+    Saved,
+    /// It will never count.
+    Refused(Refusal),
+    /// The operators had forgotten its window before they were asked. The public record has the answer.
+    Forgotten,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Verdict {
+    pub fate: Fate,
+    /// When this process learned it.
+    pub at: Time,
+}
+
+/// How far one sheet has come.
+#[derive(Clone)]
+pub struct Progress {
+    pub sheet: Arc<Filled>,
+    pub receipts: usize,
+    /// What t + 1 operators hold against it. Until there is a fate, it may be saved all the same.
+    pub objection: Option<Refusal>,
+    pub fate: Option<Fate>,
+}
+
+/// From an operator.
+pub(crate) enum News {
+    Connected,
+    Receipt(Box<Receipt>),
+    Refused { sheets: Vec<SheetId>, reason: Refusal },
+}
+
+/// From the rest of the client.
+pub(crate) enum Command {
+    /// These sheets are durable, and may be sent.
+    Post(Vec<Arc<Filled>>),
+    /// Comes after the sheet's `Post`.
+    Await(SheetId, oneshot::Sender<Verdict>),
+    Report(u64, oneshot::Sender<Vec<Progress>>),
+    /// The window's results are out, so every sheet of it has a fate that can be asked for.
+    Published(Window),
+    ForgetBefore(u64),
+}
+
+struct Pending {
+    sheet: Arc<Filled>,
+    tally: Tally,
+    refusals: BTreeMap<OperatorId, Refusal>,
+    due: Time,
+    pause: Duration,
+    hurried: u32,
+    waiters: Vec<oneshot::Sender<Verdict>>,
+}
+
+impl Pending {
+    fn window(&self) -> Window {
+        self.sheet.sheet.header.shard.window
+    }
+
+    fn objection(&self, witnesses: usize, counts: impl Fn(Refusal) -> bool) -> Option<Refusal> {
+        let reasons = self.refusals.values().copied().filter(|reason| counts(*reason));
+        crate::switchboard::repeated(reasons, witnesses)
+    }
+}
+
+pub(crate) struct Courier {
+    host: Host,
+    roster: Roster,
+    board: Arc<Switchboard<Reply>>,
+    scribe: mpsc::UnboundedSender<Errand>,
+    reporter: Reporter,
+    pending: BTreeMap<SheetId, Pending>,
+    settled: BTreeMap<SheetId, (Arc<Filled>, Verdict)>,
+    published: Option<Window>,
+    /// No pending sheet is due before this.
+    next_due: Time,
+}
+
+impl Courier {
+    pub fn new(
+        host: Host,
+        roster: Roster,
+        board: Arc<Switchboard<Reply>>,
+        scribe: mpsc::UnboundedSender<Errand>,
+        reporter: Reporter,
+    ) -> Self {
+        let (pending, settled) = Default::default();
+        Self {
+            host,
+            roster,
+            board,
+            scribe,
+            reporter,
+            pending,
+            settled,
+            published: None,
+            next_due: Time::NEVER,
+        }
+    }
+
+    /// Takes up a note from before a restart.
+    pub fn recall(&mut self, note: &Note) {
+        match note {
+            Note::Sheet(sheet) => drop(self.track(sheet.clone(), self.host.now())),
+            Note::Fate(id, fate) => {
+                if let Some(pending) = self.pending.remove(id) {
+                    self.settled.insert(*id, (pending.sheet, Verdict { fate: *fate, at: self.host.now() }));
+                }
+            }
+            Note::Receipt(_) | Note::Read(_) => {}
+        }
+    }
+
+    pub async fn run(
+        mut self,
+        mut commands: mpsc::UnboundedReceiver<Command>,
+        mut news: mpsc::Receiver<(OperatorId, News)>,
+    ) {
+        let (mut alarm_at, mut alarm) = (Time::NEVER, self.host.sleep_until(Time::NEVER));
+        loop {
+            if self.next_due != alarm_at {
+                (alarm_at, alarm) = (self.next_due, self.host.sleep_until(self.next_due));
+            }
+            tokio::select! {
+                biased;
+                Some(command) = commands.recv() => self.obey(command),
+                () = &mut alarm => {
+                    (alarm_at, alarm) = (Time::NEVER, self.host.sleep_until(Time::NEVER));
+                    self.resend_due();
+                }
+                Some((operator, news)) = news.recv() => self.hear(operator, news),
+            }
+        }
+    }
+
+    fn obey(&mut self, command: Command) {
+        match command {
+            Command::Post(mut sheets) => {
+                let due = self.host.now() + PAUSE_MIN;
+                sheets.retain(|sheet| self.track(sheet.clone(), due));
+                sheets.iter().for_each(|sheet| self.reporter.report(|| Event::Sent(sheet.clone())));
+                self.send(self.roster.committee().operators(), &sheets);
+            }
+            Command::Await(id, waiter) => match (self.settled.get(&id), self.pending.get_mut(&id)) {
+                (Some((_, verdict)), _) => drop(waiter.send(*verdict)),
+                (None, Some(pending)) => pending.waiters.push(waiter),
+                (None, None) => {}
+            },
+            Command::Report(round, answer) => drop(answer.send(self.progress(round))),
+            Command::Published(window) => {
+                self.published = self.published.max(Some(window));
+                for pending in self.pending.values_mut().filter(|pending| pending.window() <= window) {
+                    (pending.due, pending.pause) = (Time::default(), PAUSE_SHORT);
+                    self.next_due = Time::default();
+                }
+            }
+            Command::ForgetBefore(round) => {
+                self.settled.retain(|_, (filled, _)| filled.sheet.header.shard.window.round >= round);
+            }
+        }
+    }
+
+    /// False if the sheet is known already.
+    fn track(&mut self, sheet: Arc<Filled>, due: Time) -> bool {
+        let id = sheet.id;
+        if self.pending.contains_key(&id) || self.settled.contains_key(&id) {
+            return false;
+        }
+        let (tally, refusals, waiters) = Default::default();
+        self.pending
+            .insert(id, Pending { sheet, tally, refusals, due, pause: PAUSE_MIN, hurried: 0, waiters });
+        self.next_due = self.next_due.min(due);
+        true
+    }
+
+    fn hear(&mut self, operator: OperatorId, news: News) {
+        match news {
+            News::Connected => self.resend_to(operator, |_| true),
+            News::Receipt(receipt) => self.count(operator, receipt.into()),
+            News::Refused { sheets, reason } => {
+                sheets.iter().for_each(|id| self.note_refusal(operator, id, reason));
+                self.reporter.report(|| Event::Refusal { operator, sheets, reason });
+            }
+        }
+    }
+
+    /// A signature is checked only if it would add to some sheet's count, so most sheets cost five checks.
+    fn count(&mut self, operator: OperatorId, receipt: Arc<Receipt>) {
+        let shard = receipt.promise.statement.shard;
+        let needs_it = |id: &SheetId| {
+            let pending = self.pending.get(id);
+            pending.is_some_and(|it| it.sheet.sheet.header.shard == shard && !it.tally.counts(operator))
+        };
+        let needy: Vec<SheetId> = receipt.sheets.iter().map(|(_, id)| *id).filter(needs_it).collect();
+        let valid =
+            (!needy.is_empty()).then(|| receipt.promise.signer == operator && receipt.verify(&self.roster));
+        self.reporter.report(|| Event::Receipt { operator, receipt: receipt.clone(), valid });
+        if valid != Some(true) {
+            return;
+        }
+        self.scribe.send(Errand::Note(shard.window.round, Note::Receipt(receipt.clone()))).ok();
+        for id in needy {
+            let Some(pending) = self.pending.get_mut(&id) else { continue };
+            let before = pending.tally.count();
+            pending.tally.add(&receipt.promise, &self.roster);
+            pending.refusals.remove(&operator);
+            if pending.tally.is_saved(&self.roster) {
+                self.settle(id, Fate::Saved);
+            } else if pending.tally.count() <= before {
+                tracing::debug!(path = "receipt-superseded", "asking again for a receipt of an earlier life");
+                self.hurry(&id);
+            }
+        }
+    }
+
+    fn note_refusal(&mut self, operator: OperatorId, id: &SheetId, reason: Refusal) {
+        let Some(pending) = self.pending.get_mut(id) else { return };
+        pending.refusals.insert(operator, reason);
+        let is_published = Some(pending.window()) <= self.published;
+        let is_final = |reason| match reason {
+            // Other operators may have taken the sheet, and then it will be in the agreed set.
+            Refusal::OverQuota | Refusal::Revoked => is_published,
+            reason => !reason.may_pass(),
+        };
+        match pending.objection(self.roster.committee().witnesses(), is_final) {
+            Some(Refusal::Forgotten) => self.settle(*id, Fate::Forgotten),
+            Some(reason) => self.settle(*id, Fate::Refused(reason)),
+            None if reason.may_pass() => self.hurry(id),
+            None => {}
+        }
+    }
+
+    /// Brings a sheet's next sending forward, but less each time, since a cheater can ask for ever.
+    fn hurry(&mut self, id: &SheetId) {
+        let Some(pending) = self.pending.get_mut(id) else { return };
+        let soon = self.host.now() + PAUSE_SHORT * (1 << pending.hurried.min(8));
+        if soon < pending.due {
+            (pending.due, pending.hurried) = (soon, pending.hurried + 1);
+            self.next_due = self.next_due.min(soon);
+        }
+    }
+
+    fn settle(&mut self, id: SheetId, fate: Fate) {
+        let Some(pending) = self.pending.remove(&id) else { return };
+        let verdict = Verdict { fate, at: self.host.now() };
+        self.reporter.report(|| Event::Settled { sheet: pending.sheet.clone(), fate });
+        self.scribe.send(Errand::Note(pending.window().round, Note::Fate(id, fate))).ok();
+        self.settled.insert(id, (pending.sheet, verdict));
+        for waiter in pending.waiters {
+            waiter.send(verdict).ok();
+        }
+    }
+
+    fn resend_due(&mut self) {
+        let now = self.host.now();
+        for operator in self.board.reachable() {
+            self.resend_to(operator, |pending| pending.due <= now);
+        }
+        for pending in self.pending.values_mut().filter(|pending| pending.due <= now) {
+            pending.pause = PAUSE_MAX.min(pending.pause * 2);
+            pending.due = now + pending.pause;
+        }
+        // Looking through every pending sheet is worth it only so often.
+        let earliest = self.pending.values().map(|pending| pending.due).min();
+        self.next_due = earliest.map_or(Time::NEVER, |due| due.max(now + PAUSE_SHORT));
+    }
+
+    fn resend_to(&self, operator: OperatorId, choose: impl Fn(&Pending) -> bool) {
+        let lacking = self.pending.values().filter(|it| choose(it) && !it.tally.counts(operator));
+        let sheets: Vec<_> = lacking.map(|pending| pending.sheet.clone()).collect();
+        if !sheets.is_empty() {
+            self.reporter
+                .report(|| Event::Resent { operator, sheets: sheets.iter().map(|it| it.id).collect() });
+            self.send([operator].into_iter(), &sheets);
+        }
+    }
+
+    fn send(&self, operators: impl Iterator<Item = OperatorId> + Clone, sheets: &[Arc<Filled>]) {
+        let mut sheets = sheets.iter().map(|filled| &filled.sheet).peekable();
+        while sheets.peek().is_some() {
+            let (mut batch, mut weight) = (Vec::new(), 0);
+            while let Some(sheet) = sheets.next_if(|_| weight < MAX_SHEET_BYTES / 4) {
+                weight += sheet.weight_bytes();
+                batch.push(sheet.clone());
+            }
+            let frame = codec::encode(&Request::Submit(batch));
+            for operator in operators.clone() {
+                self.board.send(operator, frame.clone());
+            }
+        }
+    }
+
+    fn progress(&self, round: u64) -> Vec<Progress> {
+        let committee = self.roster.committee();
+        let settled = self.settled.values().map(|(sheet, verdict)| Progress {
+            sheet: sheet.clone(),
+            receipts: if verdict.fate == Fate::Saved { committee.quorum() } else { 0 },
+            objection: None,
+            fate: Some(verdict.fate),
+        });
+        let pending = self.pending.values().map(|pending| Progress {
+            sheet: pending.sheet.clone(),
+            receipts: pending.tally.count(),
+            objection: pending.objection(committee.witnesses(), |_| true),
+            fate: None,
+        });
+        settled.chain(pending).filter(|it| it.sheet.sheet.header.shard.window.round == round).collect()
+    }
+}

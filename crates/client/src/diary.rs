@@ -1,0 +1,155 @@
+//! What a bidder keeps on its own disk: one journal for each round.
+//!
+//! A sheet is synced before it is sent. Otherwise a bidder that crashed would encrypt the same bid again,
+//! and look like an equivocator. Everything else can be had from the operators once more, and is synced
+//! with the next sheet or a little later.
+
+use crate::courier::Fate;
+use bulkhead_host::{DiskError, Host, Journal};
+use bulkhead_primitives::{DeploymentId, Digest, Party, codec};
+use bulkhead_protocol::{
+    receipt::Receipt,
+    results::Head,
+    sheet::{Sheet, SheetId},
+};
+use serde::{Deserialize, Serialize};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+use tokio::sync::mpsc;
+
+const LAZY_SYNC: Duration = Duration::from_secs(2);
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Note {
+    Sheet(Arc<Filled>),
+    Receipt(Arc<Receipt>),
+    Fate(SheetId, Fate),
+    /// The bidder has dealt with this window's results.
+    Read(Head),
+}
+
+/// A sheet, and what it says.
+#[derive(Serialize, Deserialize)]
+pub struct Filled {
+    pub id: SheetId,
+    pub sheet: Sheet,
+    /// For each of the sheet's bids, its value as JSON. `None` for a withdrawal, and throughout a sheet
+    /// that was recovered from the operators after a lost disk.
+    pub values: Vec<Option<String>>,
+}
+
+/// Names the journals of one party in one deployment of one cluster, so that others may share its disk.
+#[derive(Clone)]
+pub(crate) struct Shelf {
+    host: Host,
+    prefix: String,
+}
+
+impl Shelf {
+    pub fn new(host: Host, genesis: &Digest, deployment: DeploymentId, party: Party) -> Self {
+        let cluster = &genesis.to_string()[..16];
+        Self { host, prefix: format!("bids-{cluster}-d{deployment}-p{}-r", party.to_word()) }
+    }
+
+    pub async fn rounds(&self) -> Result<BTreeSet<u64>, DiskError> {
+        let names = self.host.journals().await?;
+        Ok(names.iter().filter_map(|name| name.strip_prefix(&self.prefix)?.parse().ok()).collect())
+    }
+
+    pub async fn open(&self, round: u64) -> Result<(Journal, Vec<Note>), DiskError> {
+        let journal = self.name(round);
+        let (opened, records) = self.host.open_journal(&journal).await?;
+        let notes = records.iter().map(|record| codec::decode(record)).collect::<Result<_, _>>();
+        Ok((opened, notes.map_err(|error| DiskError { journal, reason: error.to_string() })?))
+    }
+
+    fn name(&self, round: u64) -> String {
+        format!("{}{round}", self.prefix)
+    }
+}
+
+pub(crate) type Then = Box<dyn FnOnce() + Send>;
+
+pub(crate) enum Errand {
+    /// Makes a round's journal ahead of its first note.
+    Open(u64),
+    Note(u64, Note),
+    /// Runs once everything before it is durable, and never if the disk fails.
+    Sync(Then),
+    /// Closes the journals before this round, and destroys those before `destroy_before`.
+    Shelve {
+        before: u64,
+        destroy_before: u64,
+    },
+}
+
+/// The one task that writes. Whatever piles up during a sync goes into the next.
+pub(crate) struct Scribe {
+    shelf: Shelf,
+    journals: BTreeMap<u64, Journal>,
+    unsynced: BTreeSet<u64>,
+}
+
+impl Scribe {
+    pub fn new(shelf: Shelf, journals: BTreeMap<u64, Journal>) -> Self {
+        Self { shelf, journals, unsynced: BTreeSet::new() }
+    }
+
+    pub async fn run(mut self, mut errands: mpsc::UnboundedReceiver<Errand>) -> Result<(), DiskError> {
+        let host = self.shelf.host.clone();
+        let mut batch = Vec::new();
+        loop {
+            let next = errands.recv_many(&mut batch, usize::MAX);
+            let received = match self.unsynced.is_empty() {
+                true => Some(next.await),
+                false => host.timeout(LAZY_SYNC, next).await,
+            };
+            let mut waiting = Vec::new();
+            for errand in batch.drain(..) {
+                match errand {
+                    Errand::Open(round) => drop(self.journal(round).await?),
+                    Errand::Note(round, note) => {
+                        self.journal(round).await?.append(codec::encode(&note));
+                        self.unsynced.insert(round);
+                    }
+                    Errand::Sync(then) => waiting.push(then),
+                    Errand::Shelve { before, destroy_before } => self.shelve(before, destroy_before).await?,
+                }
+            }
+            if !waiting.is_empty() || received.is_none() {
+                self.sync().await?;
+                waiting.into_iter().for_each(|then| then());
+            }
+            if received == Some(0) {
+                return self.sync().await;
+            }
+        }
+    }
+
+    async fn journal(&mut self, round: u64) -> Result<&mut Journal, DiskError> {
+        use std::collections::btree_map::Entry;
+        Ok(match self.journals.entry(round) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => entry.insert(self.shelf.open(round).await?.0),
+        })
+    }
+
+    async fn sync(&mut self) -> Result<(), DiskError> {
+        for round in std::mem::take(&mut self.unsynced) {
+            self.journal(round).await?.sync().await?;
+        }
+        Ok(())
+    }
+
+    async fn shelve(&mut self, before: u64, destroy_before: u64) -> Result<(), DiskError> {
+        self.sync().await?;
+        self.journals = self.journals.split_off(&before);
+        for round in self.shelf.rounds().await?.range(..destroy_before.min(before)) {
+            self.shelf.host.destroy_journal(&self.shelf.name(*round)).await?;
+        }
+        Ok(())
+    }
+}

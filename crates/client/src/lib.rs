@@ -1,0 +1,265 @@
+//! A bidder ([`Client`]) and an operator's administrator ([`Admin`]).
+//!
+//! A bidder keeps one connection to each operator and trusts none of them alone. It believes a fact when
+//! t + 1 agree, and receipts and results by their signatures. Every question goes to all operators at once and
+//! is settled by the first answers that suffice, so a dead or slow operator costs no time.
+//!
+//! No call here gives up. While too few operators answer, it waits and asks again, and a caller with a
+//! deadline drops it. Dropping a call is always safe.
+//!
+//! All of it runs on a [`Host`], and so in the simulator too.
+
+mod admin;
+mod bidding;
+mod courier;
+mod diary;
+mod facts;
+mod line;
+mod observer;
+mod record;
+mod results;
+mod switchboard;
+
+pub use admin::{Admin, Declined};
+pub use bidding::{Order, Ticket};
+pub use courier::{Fate, Progress, Verdict};
+pub use diary::Filled;
+pub use facts::Listing;
+pub use observer::{Event, Observer};
+pub use results::{Ending, Focus, Opened, Published};
+
+use bidding::Desk;
+use bulkhead_engine::Engine;
+use bulkhead_host::{DiskError, Host, Task};
+use bulkhead_primitives::{Committee, Epoch, OperatorId, Party, Roster, SecretKey, Window, codec};
+use bulkhead_protocol::{
+    bidder::{Reply, Request, Welcome},
+    genesis::Cluster,
+    motion::Program,
+    results::Head,
+};
+use bulkhead_sharing::PadKeys;
+use courier::{Command, Courier, News};
+use diary::{Errand, Note, Scribe, Shelf};
+use line::Line;
+use observer::Reporter;
+use parking_lot::Mutex;
+use std::{collections::BTreeMap, sync::Arc};
+use switchboard::Switchboard;
+use tokio::sync::{mpsc, oneshot};
+
+/// How many receipts and refusals may wait to be looked at, before the operators' links are left unread.
+const NEWS_QUEUE: usize = 64;
+
+#[derive(Clone)]
+pub struct Config {
+    pub cluster: Cluster,
+    /// The deployment's name.
+    pub deployment: String,
+    pub key: SecretKey,
+    /// How many rounds of sheets and receipts stay on disk after their results have been read.
+    pub keep_rounds: u64,
+    /// The program, if the caller has compiled it already. It is used only if it is the deployed one.
+    pub engine: Option<Engine>,
+    pub observer: Option<Observer>,
+}
+
+impl Config {
+    pub fn new(cluster: Cluster, deployment: String, key: SecretKey) -> Self {
+        Self { cluster, deployment, key, keep_rounds: 1_000, engine: None, observer: None }
+    }
+}
+
+#[derive(Debug, Clone, thiserror::Error)]
+pub enum Error {
+    #[error("a cluster has 4 or 7 operators, each with its own key")]
+    Cluster,
+    #[error("the operators know no such deployment, or have not admitted this key to it")]
+    Unknown,
+    #[error("cannot run the deployed program: {0}")]
+    Program(String),
+    /// The place of each bad order, and what is wrong with it.
+    #[error("{}", .0.iter().map(|(at, why)| format!("order {at}: {why}")).collect::<Vec<_>>().join("; "))]
+    Orders(Vec<(usize, String)>),
+    #[error("the operators have certified two histories at {0}; more of them cheat than the protocol allows")]
+    Fork(Window),
+    #[error(transparent)]
+    Disk(#[from] DiskError),
+    #[error("the client has stopped, because its disk failed or it was dropped")]
+    Stopped,
+}
+
+/// One party in one deployment. Clones share everything, and it stops when the last is dropped.
+#[derive(Clone)]
+pub struct Client(Arc<Shared>);
+
+struct Shared {
+    host: Host,
+    key: SecretKey,
+    welcome: Welcome,
+    roster: Roster,
+    engine: Engine,
+    keep_rounds: u64,
+    reporter: Reporter,
+    board: Arc<Switchboard<Reply>>,
+    scribe: mpsc::UnboundedSender<Errand>,
+    courier: mpsc::UnboundedSender<Command>,
+    desk: Arc<tokio::sync::Mutex<Desk>>,
+    listings: Mutex<BTreeMap<u64, (Epoch, Listing)>>,
+    pad_keys: Mutex<BTreeMap<Epoch, Arc<PadKeys>>>,
+    /// The last head that was marked as read.
+    read: Mutex<Option<Head>>,
+    _tasks: Vec<Task>,
+}
+
+impl Client {
+    /// Connects, learns which party the key is, and takes up the sheets that its disk shows to be unsettled.
+    pub async fn start(host: Host, config: Config) -> Result<Self, Error> {
+        let committee = Committee::of_size(config.cluster.operators.len()).ok_or(Error::Cluster)?;
+        let board = Switchboard::new(host.clone(), committee);
+        let hello = Request::Hello { deployment: config.deployment.clone() };
+        let greeting = board.ask_all(&hello, |reply| matches!(reply, Reply::Welcome(_) | Reply::Unknown));
+        let (newsdesk, news) = mpsc::channel(NEWS_QUEUE);
+        let mut tasks = open_lines(&host, &config, &hello, &board, &newsdesk);
+
+        let welcome = facts::welcome(&host, committee, greeting).await?;
+        let roster = welcome.genesis.roster().filter(|roster| roster.keys() == config.cluster.keys());
+        let roster = roster.ok_or(Error::Cluster)?;
+        let engine = engine_for(&host, &welcome.program, config.engine).await?;
+
+        let reporter = Reporter { party: welcome.party, observer: config.observer };
+        let ((scribe, errands), (courier, commands)) = (mpsc::unbounded_channel(), mpsc::unbounded_channel());
+        let mut carrier =
+            Courier::new(host.clone(), roster.clone(), board.clone(), scribe.clone(), reporter.clone());
+        let mut desk = Desk::new(host.rng());
+        let shelf = Shelf::new(host.clone(), roster.genesis(), welcome.deployment, welcome.party);
+        let (writer, read) = recall(shelf, welcome.program.form.stages, &mut desk, &mut carrier).await?;
+        tasks.push(host.spawn(carrier.run(commands, news)));
+        tasks.push(host.spawn(async move {
+            if let Err(error) = writer.run(errands).await {
+                tracing::error!(%error, "the bidder's disk has failed, so no more sheets can be sent");
+            }
+        }));
+        Ok(Self(Arc::new(Shared {
+            host,
+            key: config.key,
+            welcome,
+            roster,
+            engine,
+            keep_rounds: config.keep_rounds,
+            reporter,
+            board,
+            scribe,
+            courier,
+            desk: Arc::new(desk.into()),
+            listings: Mutex::default(),
+            pad_keys: Mutex::default(),
+            read: Mutex::new(read),
+            _tasks: tasks,
+        })))
+    }
+
+    pub fn party(&self) -> Party {
+        self.0.welcome.party
+    }
+
+    pub fn program(&self) -> &Program {
+        &self.0.welcome.program
+    }
+
+    pub fn engine(&self) -> &Engine {
+        &self.0.engine
+    }
+
+    pub fn welcome(&self) -> &Welcome {
+        &self.0.welcome
+    }
+
+    pub fn roster(&self) -> &Roster {
+        &self.0.roster
+    }
+
+    pub fn committee(&self) -> Committee {
+        self.0.roster.committee()
+    }
+
+    /// The operators to which there is a connection now.
+    pub fn reachable(&self) -> Vec<OperatorId> {
+        self.0.board.reachable()
+    }
+
+    /// Every sheet that this party has sent in a round whose results are not yet marked as read.
+    pub async fn sheets(&self, round: u64) -> Result<Vec<Progress>, Error> {
+        let (answer, progress) = oneshot::channel();
+        self.0.courier.send(Command::Report(round, answer)).ok();
+        progress.await.map_err(|_| Error::Stopped)
+    }
+
+    /// Makes every receipt so far durable. They become so by themselves within a few seconds.
+    pub async fn flush(&self) -> Result<(), Error> {
+        let (done, synced) = oneshot::channel();
+        self.0.scribe.send(Errand::Sync(Box::new(move || done.send(()).unwrap_or(())))).ok();
+        synced.await.map_err(|_| Error::Stopped)
+    }
+}
+
+fn open_lines(
+    host: &Host,
+    config: &Config,
+    hello: &Request,
+    board: &Arc<Switchboard<Reply>>,
+    courier: &mpsc::Sender<(OperatorId, News)>,
+) -> Vec<Task> {
+    let open = |(number, contact)| {
+        let line = Line {
+            host: host.clone(),
+            operator: OperatorId(number),
+            contact,
+            key: config.key.clone(),
+            hello: codec::encode(hello),
+            board: board.clone(),
+            courier: courier.clone(),
+        };
+        host.spawn(line.run())
+    };
+    (0..).zip(config.cluster.operators.clone()).map(open).collect()
+}
+
+async fn engine_for(host: &Host, program: &Program, offered: Option<Engine>) -> Result<Engine, Error> {
+    if let Some(engine) = offered.filter(|engine| engine.program().hash() == program.hash) {
+        return Ok(engine);
+    }
+    let program = program.clone();
+    let loaded = host.compute(move || bulkhead_deployment::load(&program)).await;
+    loaded.map_err(|error| Error::Program(error.to_string()))
+}
+
+/// Reads the journals back to the last window that was marked as read.
+async fn recall(
+    shelf: Shelf,
+    stages: u8,
+    desk: &mut Desk,
+    courier: &mut Courier,
+) -> Result<(Scribe, Option<Head>), DiskError> {
+    let (mut journals, mut read) = (BTreeMap::new(), None);
+    for round in shelf.rounds().await?.into_iter().rev() {
+        let (journal, notes) = shelf.open(round).await?;
+        read = notes.iter().rev().find_map(|note| match note {
+            Note::Read(head) => Some(head.clone()),
+            _ => None,
+        });
+        if read.as_ref().is_none_or(|head| head.window.next(stages).round == round) {
+            journals.insert(round, journal);
+            for note in &notes {
+                courier.recall(note);
+                if let Note::Sheet(sheet) = note {
+                    desk.remember(sheet);
+                }
+            }
+        }
+        if read.is_some() {
+            break;
+        }
+    }
+    Ok((Scribe::new(shelf, journals), read))
+}

@@ -1,0 +1,121 @@
+//! The bidder's one connection to one operator, through whichever of its gateways works.
+
+use crate::{courier::News, switchboard::Switchboard};
+use bulkhead_host::{Host, Limits, Link};
+use bulkhead_primitives::{OperatorId, SecretKey, codec};
+use bulkhead_protocol::{
+    bidder::{Reply, Request},
+    genesis::Contact,
+};
+use bytes::Bytes;
+use rand::RngExt;
+use std::{sync::Arc, time::Duration};
+use tokio::sync::mpsc;
+
+const LIMITS: Limits = Limits { frame_bytes: 64 << 20, queue_bytes: 16 << 20 };
+const PAUSE_MIN: Duration = Duration::from_millis(50);
+const PAUSE_MAX: Duration = Duration::from_secs(2);
+const CONNECT_PATIENCE: Duration = Duration::from_secs(15);
+/// A gateway that has been silent for this long is asked for a sign of life.
+const SILENCE: Duration = Duration::from_secs(4);
+/// After so many silences in a row it is given up for the next.
+const SILENCES_MAX: u32 = 3;
+
+pub(crate) struct Line {
+    pub host: Host,
+    pub operator: OperatorId,
+    pub contact: Contact,
+    pub key: SecretKey,
+    pub hello: Bytes,
+    pub board: Arc<Switchboard<Reply>>,
+    pub courier: mpsc::Sender<(OperatorId, News)>,
+}
+
+impl Line {
+    pub async fn run(self) {
+        let mut random = self.host.rng();
+        let gateways = &self.contact.gateways;
+        // Bidders start at different gateways, which spreads them over the operator's workers.
+        let first = random.random_range(0..gateways.len().max(1));
+        let mut pause = PAUSE_MIN;
+        for address in gateways.iter().cycle().skip(first) {
+            let start = self.host.now();
+            let connecting = self.host.connect(address, &self.key, &self.contact.key, LIMITS);
+            if let Some(Ok(link)) = self.host.timeout(CONNECT_PATIENCE, connecting).await {
+                self.converse(link).await;
+                self.board.disconnected(self.operator);
+                tracing::debug!(operator = %self.operator, address, "lost a gateway");
+                if self.host.now().since(start) > PAUSE_MAX {
+                    pause = PAUSE_MIN;
+                }
+            }
+            self.host.sleep(random.random_range(pause / 2..=pause)).await;
+            pause = PAUSE_MAX.min(pause * 3 / 2);
+        }
+    }
+
+    /// Ends when the link breaks, falls silent or carries nonsense.
+    async fn converse(&self, mut link: Link) -> Option<()> {
+        self.greet(&mut link).await?;
+        self.board.connected(self.operator, link.sender.clone());
+        self.tell_courier(News::Connected).await?;
+        let (mut silences, mut check) = (0, self.host.sleep(SILENCE));
+        loop {
+            tokio::select! {
+                biased;
+                frame = link.receiver.recv() => {
+                    silences = 0;
+                    self.dispatch(codec::decode(&frame?).ok()?).await?;
+                }
+                () = &mut check => {
+                    match silences {
+                        0 => {}
+                        SILENCES_MAX => return None,
+                        _ => drop(link.sender.send(codec::encode(&Request::Calendar))),
+                    }
+                    silences += 1;
+                    check = self.host.sleep(SILENCE);
+                }
+            }
+        }
+    }
+
+    /// Says hello until the gateway knows us. One that is behind in the log may not at first.
+    async fn greet(&self, link: &mut Link) -> Option<()> {
+        let give_up = self.host.now() + SILENCE * SILENCES_MAX;
+        let mut pause = PAUSE_MIN * 4;
+        while self.host.now() < give_up {
+            link.sender.send(self.hello.clone());
+            let welcomed = async {
+                loop {
+                    let reply = codec::decode(&link.receiver.recv().await?).ok()?;
+                    let is_welcome = matches!(reply, Reply::Welcome(_));
+                    self.board.deliver(self.operator, reply);
+                    if is_welcome {
+                        return Some(());
+                    }
+                }
+            };
+            if let Some(outcome) = self.host.timeout(pause, welcomed).await {
+                return outcome;
+            }
+            pause = PAUSE_MAX.min(pause * 2);
+        }
+        None
+    }
+
+    async fn dispatch(&self, reply: Reply) -> Option<()> {
+        match reply {
+            Reply::Receipt(receipt) => self.tell_courier(News::Receipt(receipt)).await,
+            Reply::Refused { sheets, reason } => self.tell_courier(News::Refused { sheets, reason }).await,
+            reply => {
+                self.board.deliver(self.operator, reply);
+                Some(())
+            }
+        }
+    }
+
+    async fn tell_courier(&self, news: News) -> Option<()> {
+        self.courier.send((self.operator, news)).await.ok()
+    }
+}

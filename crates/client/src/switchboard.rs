@@ -1,0 +1,200 @@
+//! Putting one question to every operator, and hearing the answers as they come.
+//!
+//! A question is asked again on every new connection, and at growing intervals, until its asker drops it.
+//! Each operator has room for one answer that has not been read, so no operator can crowd out another.
+
+use bulkhead_host::{Host, Sender};
+use bulkhead_primitives::{Committee, OperatorId, codec};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use serde::Serialize;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    future::Future,
+    pin::Pin,
+    sync::Arc,
+    time::Duration,
+};
+use tokio::sync::Notify;
+
+const PAUSE_MIN: Duration = Duration::from_millis(250);
+const PAUSE_MAX: Duration = Duration::from_secs(4);
+
+pub(crate) struct Switchboard<Reply> {
+    host: Host,
+    committee: Committee,
+    state: Mutex<State<Reply>>,
+}
+
+struct State<Reply> {
+    lines: BTreeMap<OperatorId, Sender>,
+    questions: BTreeMap<u64, Question<Reply>>,
+    asked: u64,
+}
+
+struct Question<Reply> {
+    frame: Bytes,
+    is_answer: Box<dyn Fn(&Reply) -> bool + Send>,
+    /// Who is asked.
+    awaited: BTreeSet<OperatorId>,
+    /// Oldest first.
+    unread: Vec<(OperatorId, Arc<Reply>)>,
+    answered: Arc<Notify>,
+}
+
+impl<Reply> Switchboard<Reply> {
+    pub fn new(host: Host, committee: Committee) -> Arc<Self> {
+        let state = State { lines: BTreeMap::new(), questions: BTreeMap::new(), asked: 0 };
+        Arc::new(Self { host, committee, state: Mutex::new(state) })
+    }
+
+    pub fn connected(&self, operator: OperatorId, line: Sender) {
+        let mut state = self.state.lock();
+        for question in state.questions.values().filter(|question| question.awaited.contains(&operator)) {
+            line.send(question.frame.clone());
+        }
+        state.lines.insert(operator, line);
+    }
+
+    pub fn disconnected(&self, operator: OperatorId) {
+        self.state.lock().lines.remove(&operator);
+    }
+
+    pub fn reachable(&self) -> Vec<OperatorId> {
+        self.state.lock().lines.keys().copied().collect()
+    }
+
+    /// False if the frame was dropped at once.
+    pub fn send(&self, operator: OperatorId, frame: Bytes) -> bool {
+        self.state.lock().lines.get(&operator).is_some_and(|line| line.send(frame))
+    }
+
+    /// Hands a reply to those who wait for it. If nobody does, it is dropped.
+    pub fn deliver(&self, from: OperatorId, reply: Reply) {
+        let reply = Arc::new(reply);
+        for question in self.state.lock().questions.values_mut() {
+            if question.awaited.contains(&from) && (question.is_answer)(&reply) {
+                question.unread.retain(|(operator, _)| *operator != from);
+                question.unread.push((from, reply.clone()));
+                question.answered.notify_one();
+            }
+        }
+    }
+
+    pub fn ask_all(
+        self: &Arc<Self>,
+        request: &impl Serialize,
+        is_answer: impl Fn(&Reply) -> bool + Send + 'static,
+    ) -> Inquiry<Reply> {
+        self.ask(self.committee.operators(), request, is_answer)
+    }
+
+    pub fn ask(
+        self: &Arc<Self>,
+        operators: impl IntoIterator<Item = OperatorId>,
+        request: &impl Serialize,
+        is_answer: impl Fn(&Reply) -> bool + Send + 'static,
+    ) -> Inquiry<Reply> {
+        let answered = Arc::new(Notify::new());
+        let question = Question {
+            frame: codec::encode(request),
+            is_answer: Box::new(is_answer),
+            awaited: operators.into_iter().collect(),
+            unread: Vec::new(),
+            answered: answered.clone(),
+        };
+        let mut state = self.state.lock();
+        state.asked += 1;
+        let number = state.asked;
+        state.questions.insert(number, question);
+        state.repeat(number);
+        let reminder = self.host.sleep(PAUSE_MIN);
+        Inquiry { board: self.clone(), number, answered, pause: PAUSE_MIN, reminder }
+    }
+}
+
+impl<Reply> State<Reply> {
+    fn repeat(&self, number: u64) {
+        let Some(question) = self.questions.get(&number) else { return };
+        for line in question.awaited.iter().filter_map(|operator| self.lines.get(operator)) {
+            line.send(question.frame.clone());
+        }
+    }
+}
+
+/// A question that stands.
+pub(crate) struct Inquiry<Reply> {
+    board: Arc<Switchboard<Reply>>,
+    number: u64,
+    answered: Arc<Notify>,
+    pause: Duration,
+    reminder: Pin<Box<dyn Future<Output = ()> + Send>>,
+}
+
+impl<Reply> Inquiry<Reply> {
+    /// The next answer. An operator may give many, since it is asked until it is excused.
+    /// Cancelling this loses nothing.
+    pub async fn next(&mut self) -> (OperatorId, Arc<Reply>) {
+        loop {
+            if let Some(answer) = self.take_unread() {
+                return answer;
+            }
+            tokio::select! {
+                biased;
+                () = self.answered.notified() => {}
+                () = &mut self.reminder => {
+                    self.repeat();
+                    self.pause = PAUSE_MAX.min(self.pause * 2);
+                    self.reminder = self.board.host.sleep(self.pause);
+                }
+            }
+        }
+    }
+
+    /// Asks again now.
+    pub fn repeat(&self) {
+        self.board.state.lock().repeat(self.number);
+    }
+
+    /// Stops asking this operator, and listening to it.
+    pub fn excuse(&mut self, operator: OperatorId) {
+        if let Some(question) = self.board.state.lock().questions.get_mut(&self.number) {
+            question.awaited.remove(&operator);
+            question.unread.retain(|(from, _)| *from != operator);
+        }
+    }
+
+    /// Shows `judge` each operator's latest answer, whenever there is a new one, until it comes to a verdict.
+    pub async fn until<T>(mut self, mut judge: impl FnMut(&Answers<Reply>) -> Option<T>) -> T {
+        let mut answers = Answers::new();
+        loop {
+            let (operator, reply) = self.next().await;
+            answers.insert(operator, reply);
+            if let Some(verdict) = judge(&answers) {
+                return verdict;
+            }
+        }
+    }
+
+    fn take_unread(&mut self) -> Option<(OperatorId, Arc<Reply>)> {
+        let mut state = self.board.state.lock();
+        let unread = &mut state.questions.get_mut(&self.number)?.unread;
+        (!unread.is_empty()).then(|| unread.remove(0))
+    }
+}
+
+impl<Reply> Drop for Inquiry<Reply> {
+    fn drop(&mut self) {
+        self.board.state.lock().questions.remove(&self.number);
+    }
+}
+
+pub(crate) type Answers<Reply> = BTreeMap<OperatorId, Arc<Reply>>;
+
+/// A claim that is made at least `times` times.
+pub(crate) fn repeated<T: PartialEq>(claims: impl IntoIterator<Item = T>, times: usize) -> Option<T> {
+    let mut claims: Vec<T> = claims.into_iter().collect();
+    let is_repeated = |claim: &T| claims.iter().filter(|other| *other == claim).count() >= times;
+    let place = claims.iter().position(is_repeated)?;
+    Some(claims.swap_remove(place))
+}

@@ -1,0 +1,71 @@
+//! A compiled program as the log describes it, and back.
+//!
+//! The log holds a program's source, never code to be run on trust. Every operator, bidder and auditor compiles
+//! that source itself, which checks its labels, and goes on only if it gets the very same program.
+
+use bulkhead_compiler::compile;
+use bulkhead_engine::Engine;
+use bulkhead_language::{Diagnostic, Source, interface, scalar::Scalar};
+use bulkhead_primitives::codec;
+use bulkhead_protocol::{
+    form::{Form, Giver, InputForm},
+    motion::Program,
+};
+use bulkhead_sharing::Shape;
+use std::sync::Arc;
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    #[error("the program does not compile:\n{0}")]
+    Rejected(String),
+    #[error("this compiler makes another program of that source; is it another version of Bulkhead?")]
+    Different,
+}
+
+/// `engine` must run what was compiled from `source`.
+pub fn describe(name: &str, source: &str, engine: &Engine, shards: u16, shape: Shape) -> Program {
+    let compiled = engine.program();
+    Program {
+        name: name.into(),
+        source: source.into(),
+        options: codec::encode(&compiled.options),
+        hash: compiled.hash(),
+        form: form(engine),
+        shards,
+        shape,
+    }
+}
+
+/// Compiles a program again, and checks all that its description says. This is heavy work.
+pub fn load(program: &Program) -> Result<Engine, Error> {
+    let options = codec::decode(&program.options).map_err(|_| Error::Different)?;
+    let compiled = compile(&program.source, options).map_err(|diagnostics| {
+        let source = Source { path: &program.name, text: &program.source };
+        Error::Rejected(Diagnostic::render_all(&diagnostics, source, false))
+    })?;
+    let engine = Engine::new(Arc::new(compiled));
+    let is_same = engine.program().hash() == program.hash && form(&engine) == program.form;
+    if is_same { Ok(engine) } else { Err(Error::Different) }
+}
+
+fn form(engine: &Engine) -> Form {
+    let interface = engine.program().interface();
+    let giver = |giver: &interface::Giver| match *giver {
+        interface::Giver::Role(role) => Giver::Role(role),
+        interface::Giver::Parameter(word) => Giver::Parameter(word),
+    };
+    let input = |(index, input): (usize, &interface::Input)| InputForm {
+        stage: input.stage,
+        givers: input.givers.iter().map(giver).collect(),
+        slots: if input.slots { 256 } else { 1 },
+        clear_bytes: engine.sizes(index).clear_bytes,
+        sealed_bytes: engine.sizes(index).sealed_bytes,
+    };
+    let parameters = interface.parameter_shape().columns();
+    Form {
+        stages: interface.stages.len() as u8,
+        parameters: parameters.len(),
+        party_words: (0..parameters.len()).filter(|word| parameters[*word].scalar == Scalar::Party).collect(),
+        inputs: interface.inputs.iter().enumerate().map(input).collect(),
+    }
+}

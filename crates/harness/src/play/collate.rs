@@ -1,0 +1,93 @@
+//! Putting together what each party heard.
+
+use super::{Happening, Play, PlayedRound};
+use crate::report::Figures;
+use anyhow::{Context, Result, ensure};
+use bulkhead_client::{Client, Ending, Focus, Opened, Published};
+use bulkhead_engine::Engine;
+use bulkhead_language::interpreter::Verdict;
+use bulkhead_primitives::{AuctionId, Party, Time, Window};
+use bulkhead_workload::{Line, Listing, Row};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+/// One window's results.
+pub(super) struct Heard {
+    pub close: Time,
+    /// For each client. The first has every auction.
+    pub results: Vec<Hearing>,
+}
+
+pub(super) struct Hearing {
+    party: Party,
+    at: Time,
+    pub published: Arc<Published>,
+}
+
+pub(super) async fn hear(play: Arc<Play>, client: Client, window: Window, focus: Focus) -> Result<Hearing> {
+    let published = Arc::new(client.results(window, &focus).await?);
+    let (party, at) = (client.party(), play.host.now());
+    play.tell(Happening::Results { party, published: published.clone() });
+    Ok(Hearing { party, at, published })
+}
+
+/// Fails if two parties were shown different things.
+pub(super) fn collate(
+    engine: &Engine,
+    round: u64,
+    auctions: Arc<[Listing]>,
+    stages: &[Heard],
+    saved: Vec<Row>,
+    mut figures: Figures,
+) -> Result<PlayedRound> {
+    let mut lines: Vec<_> = auctions.iter().map(|listing| Line::new(round, listing.auction)).collect();
+    let (mut waits, mut named, mut and_gates) = (vec![Duration::ZERO; lines.len()], BTreeSet::new(), 0);
+    for Heard { close, results } in stages {
+        let first = &results[0].published;
+        and_gates += first.shards.iter().map(|cleared| cleared.and_gates).sum::<u64>();
+        let mut views: BTreeMap<AuctionId, Vec<(&Hearing, &Opened)>> = BTreeMap::new();
+        for hearing in results {
+            let head = &hearing.published.head.statement;
+            ensure!(
+                *head == first.head.statement,
+                "two parties were shown different heads for {}",
+                head.window
+            );
+            hearing
+                .published
+                .results
+                .iter()
+                .for_each(|it| views.entry(it.auction).or_default().push((hearing, it)));
+        }
+        for (line, wait) in lines.iter_mut().zip(&mut waits) {
+            let place = || format!("auction {} of round {round}", line.auction);
+            let views = views.get(&line.auction).with_context(|| format!("{} has no result", place()))?;
+            let verdict = verdict(engine, views).with_context(place)?;
+            line.record(engine.program().interface(), verdict);
+            named.extend(&views[0].1.named);
+            *wait = views.iter().map(|(hearing, _)| hearing.at.since(*close)).fold(*wait, Duration::max);
+        }
+    }
+    figures.auctions = lines.len() as u64;
+    waits.into_iter().for_each(|wait| figures.close_to_result.note(wait, 1));
+    Ok(PlayedRound { round, auctions, saved, lines, named, and_gates, figures })
+}
+
+fn verdict(engine: &Engine, views: &[(&Hearing, &Opened)]) -> Result<Verdict> {
+    let (mut learnt, first) = (BTreeMap::new(), &views[0].1.ending);
+    for (hearing, opened) in views {
+        match (&opened.ending, first) {
+            (Ending::Result { public, private }, Ending::Result { public: same, .. }) if public == same => {
+                learnt.extend(private.clone().map(|outputs| (hearing.party, outputs)));
+            }
+            (ending, first) => ensure!(ending == first, "two parties were shown different results"),
+        }
+    }
+    Ok(match first {
+        Ending::Abort { guilty } => Verdict::Abort { guilty: *guilty },
+        Ending::Result { public, .. } => Verdict::Result { public: engine.public(public)?, private: learnt },
+    })
+}

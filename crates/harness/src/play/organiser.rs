@@ -1,0 +1,118 @@
+//! The administrators' part in a play.
+
+use super::{Company, Happening, Play, Script};
+use anyhow::{Context, Result};
+use bulkhead_client::Client;
+use bulkhead_primitives::{DeploymentId, Party, SecretKey};
+use bulkhead_protocol::{
+    admin::{Status, WorkerStatus},
+    motion::{Bidder, Change, Schedule},
+};
+use bulkhead_workload::Listing;
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use std::{sync::Arc, time::Duration};
+
+/// No workload that fits in memory comes near it.
+const QUOTA_BYTES: u64 = 1 << 30;
+const BIDDERS_IN_A_MOTION: usize = 10_000;
+const WORDS_IN_A_MOTION: usize = 50_000;
+const ROUNDS_LISTED_AT_ONCE: usize = 8;
+/// From setting the clock to the first window's opening, besides the time that a motion takes.
+const LEAD: Duration = Duration::from_millis(300);
+/// The same when other machines must hear of it and get ready.
+const LEAD_IN_COMPANY: Duration = Duration::from_secs(10);
+/// How long to wait for a quorum of operators to say that they take bids, and then for the rest.
+const SERVING_PATIENCE: [Duration; 2] = [Duration::from_secs(20), Duration::from_millis(200)];
+
+impl Play {
+    pub(super) async fn deploy(&self) -> Result<DeploymentId> {
+        let program = Box::new(self.program.clone());
+        self.admin.change(Change::Deploy { program, schedule: Schedule::BY_HAND }).await?;
+        Ok(self.admin.deployment(&self.program.name).await)
+    }
+
+    pub(super) async fn admit(&self, deployment: DeploymentId, keys: &[(Party, SecretKey)]) -> Result<()> {
+        let bidder = |(party, key): &(Party, SecretKey)| Bidder {
+            party: *party,
+            key: key.public().clone(),
+            quota_bytes: QUOTA_BYTES,
+        };
+        for some in keys.chunks(BIDDERS_IN_A_MOTION) {
+            self.admin
+                .change(Change::Admit { deployment, bidders: some.iter().map(bidder).collect() })
+                .await?;
+        }
+        Ok(())
+    }
+
+    /// Lists every round before the first opens, so that none can close unlisted while the log is stalled.
+    pub(super) async fn list(&self, deployment: DeploymentId, script: &Arc<dyn Script>) -> Result<()> {
+        let list_round = |round| async move {
+            let script = script.clone();
+            let auctions: Arc<[Listing]> = self.host.compute(move || script.auctions(round).into()).await;
+            let list = |some: &[Listing]| {
+                let parameters = some.iter().map(|listing| listing.parameters.clone()).collect();
+                self.admin.change(Change::List { deployment, round, first: some[0].auction, parameters })
+            };
+            let at_once = WORDS_IN_A_MOTION.div_ceil(self.program.form.parameters + 1);
+            let motions: Vec<_> = auctions.chunks(at_once).map(list).collect();
+            try_join_all(motions).await?;
+            self.tell(Happening::Listed(auctions));
+            Ok(())
+        };
+        stream::iter(0..script.rounds()).map(list_round).buffered(ROUNDS_LISTED_AT_ONCE).try_collect().await
+    }
+
+    /// Starts the clock, if there is to be one, once the operators take bids.
+    pub(super) async fn schedule(
+        &self,
+        deployment: DeploymentId,
+        company: Option<Company>,
+        client: &Client,
+    ) -> Result<Option<Schedule>> {
+        if company.is_some_and(|company| !company.conducts) {
+            return Ok(Some(self.await_schedule(client).await));
+        }
+        if let Some(Company { auctions, .. }) = company {
+            let listed = |status: &Status| Some(status.deployments.get(deployment as usize)?.auctions);
+            self.admin.agreed(|status| listed(status).filter(|listed| *listed == auctions)).await;
+        }
+        self.await_serving(deployment).await;
+        let Some(period) = self.window else { return Ok(None) };
+
+        // A motion that changes nothing shows how long one takes now.
+        let start = self.host.now();
+        self.admin.change(Change::Reschedule { deployment, schedule: Schedule::BY_HAND }).await?;
+        let lead = self.host.now().since(start) * 2 + if company.is_some() { LEAD_IN_COMPANY } else { LEAD };
+        let schedule = Schedule { round: 0, close: self.host.now() + lead + period, period };
+        self.admin.change(Change::Reschedule { deployment, schedule }).await?;
+        Ok(Some(schedule))
+    }
+
+    async fn await_schedule(&self, client: &Client) -> Schedule {
+        loop {
+            match client.calendar().await.schedule {
+                Schedule::BY_HAND => self.host.sleep(LEAD).await,
+                schedule => return schedule,
+            }
+        }
+    }
+
+    /// Keeps start-up out of the first bids' waits. Nothing else depends on it.
+    async fn await_serving(&self, deployment: DeploymentId) {
+        let is_serving = |status: &Status| {
+            let working = |worker: &&WorkerStatus| worker.serving == worker.shards.len() as u64;
+            let shards = status.workers.iter().filter(working).flat_map(|worker| &worker.shards);
+            (shards.filter(|(of, _)| *of == deployment).count() == usize::from(self.program.shards))
+                .then_some(())
+        };
+        let committee = self.admin.committee();
+        for (times, patience) in [committee.quorum(), committee.size()].into_iter().zip(SERVING_PATIENCE) {
+            self.host.timeout(patience, self.admin.until(times, is_serving)).await;
+        }
+    }
+
+    pub(super) async fn retire(&self, deployment: DeploymentId) -> Result<()> {
+        self.admin.change(Change::Retire { deployment }).await.context("cannot retire the deployment")
+    }
+}
