@@ -119,3 +119,65 @@ fn arithmetic(circuit: &mut Circuit, binary: Binary, x: &[Wire], y: &[Wire], sig
         Binary::ShiftRight => circuit.shift_right(x, y, signed),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use Binary::*;
+    use bulkhead_circuit::{Shape, public_values};
+    use bulkhead_language::ir::Var;
+    use bulkhead_sharing::InTheClear;
+    use futures::executor::block_on;
+
+    /// Every pair of values if the type is narrow, and else pairs from around each power of two.
+    fn operands(scalar: Scalar) -> [Vec<u64>; 2] {
+        let near_powers = (0..64).step_by(7).flat_map(|power| [(1u64 << power) - 1, 1 << power, 0x5bd1_e995 << power]);
+        let mut words: Vec<_> = near_powers.flat_map(|word| [word, !word]).chain(0..32).map(|word| word & scalar.mask()).collect();
+        words.sort_unstable();
+        words.dedup();
+        let (x, y) = words.iter().flat_map(|&x| words.iter().map(move |&y| (x, y))).unzip();
+        [x, y]
+    }
+
+    /// With both operands shared, with either one public, and with one constant.
+    fn check(op: &Op, scalar: Scalar, result: Scalar, expected: impl Fn(u64, u64) -> u64) {
+        let [x, y] = operands(scalar);
+        let constant = vec![y[y.len() / 3]; x.len()];
+        let cases = [(&y, [true, true]), (&y, [true, false]), (&y, [false, true]), (&constant, [true, false])];
+        for (shape, (y, shared)) in [Shape::SMALL, Shape::SHALLOW].into_iter().flat_map(|shape| cases.map(|case| (shape, case))) {
+            let mut circuit = Circuit::new(shape);
+            let columns = [(&x, shared[0]), (y, shared[1])].map(|(words, shared)| {
+                let column = Column::clear(scalar, words.clone());
+                if shared { column.concealed(&mut circuit) } else { column }
+            });
+            let wires = apply(&mut circuit, op, result, &columns).unwrap().wires(&mut circuit);
+            let got = public_values(&block_on(circuit.open(&wires, &mut InTheClear::default())), x.len());
+            for ((&x, &y), got) in x.iter().zip(y).zip(got) {
+                assert_eq!(got, expected(x, y), "{op:?} of {x} and {y} as {scalar}, {shape:?}, shared: {shared:?}");
+            }
+        }
+    }
+
+    fn integers() -> impl Iterator<Item = Scalar> {
+        [2, 3, 5, 32, 64].into_iter().flat_map(|bits| [Scalar::Unsigned(bits), Scalar::Signed(bits)]).chain([Scalar::Unsigned(1)])
+    }
+
+    #[test]
+    fn gates_do_the_languages_arithmetic() {
+        let wrapping = [Add, Subtract, Multiply, Divide, Remainder, And, Or, Xor, ShiftLeft, ShiftRight];
+        for binary in wrapping.into_iter().chain([SaturatingAdd, SaturatingSubtract, SaturatingMultiply]) {
+            for scalar in integers() {
+                check(&Op::Binary(binary, Var(0), Var(1)), scalar, scalar, |x, y| binary.apply(scalar, x, y));
+            }
+        }
+    }
+
+    #[test]
+    fn gates_compare_as_the_language_does() {
+        for scalar in integers() {
+            let less = |x, y| (scalar.number(x) < scalar.number(y)).into();
+            check(&Op::Less(vec![(Var(0), Var(1))]), scalar, Scalar::Bool, less);
+            check(&Op::Equal(Var(0), Var(1)), scalar, Scalar::Bool, |x, y| (x == y).into());
+        }
+    }
+}

@@ -1,0 +1,137 @@
+//! What a circuit costs, and that lanes arrive where they are sent. Arithmetic is tested against the
+//! language's own in `bulkhead-engine`.
+
+use bulkhead_circuit::{Circuit, Number, Route, Shape, Tally, Wire, public_values, share_values};
+use bulkhead_sharing::InTheClear;
+use futures::executor::block_on;
+use proptest::{collection::vec, prelude::*};
+
+const LANES: usize = 100;
+
+fn secret(circuit: &mut Circuit, width: usize, joint: &mut InTheClear) -> Number {
+    circuit.random(LANES, width, joint)
+}
+
+/// The ANDs in each lane, and the layers, of an operation on two secret 32-bit numbers.
+fn cost(shape: Shape, operation: impl Fn(&mut Circuit, &[Wire], &[Wire]) -> Number) -> (u64, u64) {
+    let (mut circuit, mut joint) = (Circuit::new(shape), InTheClear::default());
+    let [x, y] = [(); 2].map(|()| secret(&mut circuit, 32, &mut joint));
+    let result = operation(&mut circuit, &x, &y);
+    block_on(circuit.evaluate(&result, &mut joint));
+    let Tally { ands, exchanges } = circuit.tally();
+    (ands / LANES as u64, exchanges)
+}
+
+fn less(circuit: &mut Circuit, x: &[Wire], y: &[Wire]) -> Number {
+    vec![circuit.less(x, y, &Wire::ZERO)]
+}
+
+#[test]
+fn each_layer_saved_in_a_comparison_costs_one_and() {
+    assert_eq!(cost(Shape::SMALL, less), (32, 32));
+    assert_eq!(cost(Shape::SHALLOW, less), (58, 6));
+}
+
+#[test]
+fn a_comparison_turns_shallow_when_a_layer_is_worth_more_than_its_lanes() {
+    assert_eq!(cost(Shape { ands_per_layer: LANES as u64 }, less).1, 32);
+    assert_eq!(cost(Shape { ands_per_layer: LANES as u64 + 1 }, less).1, 6);
+}
+
+#[test]
+fn arithmetic_has_a_small_and_a_shallow_form() {
+    let both = |operation: fn(&mut Circuit, &[Wire], &[Wire]) -> Number| {
+        [Shape::SMALL, Shape::SHALLOW].map(|shape| cost(shape, operation))
+    };
+    dbg!(both(Circuit::add), both(Circuit::multiply), both(|circuit, x, y| circuit.divide(x, y, false).0));
+}
+
+#[test]
+fn a_choice_and_its_opposite_share_their_ands() {
+    let swap = |circuit: &mut Circuit, x: &[Wire], y: &[Wire]| {
+        let condition = circuit.xor(&x[0], &y[1]);
+        [circuit.select(&condition, x, y), circuit.select(&!condition, x, y)].concat()
+    };
+    assert_eq!(cost(Shape::SMALL, swap), (32, 1));
+}
+
+#[test]
+fn gates_that_nobody_holds_never_run() {
+    let low_byte_of_sum = |circuit: &mut Circuit, x: &[Wire], y: &[Wire]| {
+        circuit.multiply(x, y);
+        circuit.add(x, y)[..8].to_vec()
+    };
+    assert_eq!(cost(Shape::SMALL, low_byte_of_sum), (7, 7));
+}
+
+#[test]
+fn a_layer_is_packed_without_gaps() {
+    let (mut circuit, mut joint) = (Circuit::new(Shape::SMALL), InTheClear::default());
+    let [x, y] = [(); 2].map(|()| circuit.random(3, 64, &mut joint));
+    let product = circuit.bitwise(&x, &y, Circuit::and);
+    block_on(circuit.evaluate(&product, &mut joint));
+    assert_eq!(joint.ands, 3 * 64);
+}
+
+#[test]
+fn a_long_chain_is_relieved_and_a_dead_one_does_not_overflow_the_stack() {
+    let (mut circuit, mut joint) = (Circuit::new(Shape::SMALL), InTheClear::default());
+    let inputs = secret(&mut circuit, 3, &mut joint);
+    let chain = |circuit: &mut Circuit| {
+        (0..200_000).fold(inputs[0].clone(), |wire, _| {
+            let mixed = circuit.xor(&wire, &inputs[1]);
+            circuit.and(&mixed, &inputs[2])
+        })
+    };
+    drop(chain(&mut circuit));
+    let _held = chain(&mut circuit);
+    block_on(circuit.relieve(&mut joint));
+    assert_eq!(joint.exchanges, 200_000);
+}
+
+/// The three planes of some 24-bit rows, and a route over them: shuffling, repeating or only selecting.
+fn rows_and_route() -> impl Strategy<Value = (Vec<[[u8; 3]; 3]>, Vec<u32>, u8)> {
+    (1..1200usize, 0..3u8).prop_flat_map(|(lanes, kind)| {
+        let indices = prop_oneof![vec(0..lanes as u32, 0..8), vec(0..lanes as u32, 0..1500)];
+        (vec(any::<[[u8; 3]; 3]>(), lanes), indices, Just(kind))
+    })
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(96))]
+
+    #[test]
+    fn every_plane_follows_a_route((rows, mut indices, kind) in rows_and_route()) {
+        if kind > 0 {
+            indices.sort_unstable();
+        }
+        if kind > 1 {
+            indices.dedup();
+        }
+        let (mut circuit, route) = (Circuit::new(Shape::SMALL), Route::new(rows.len(), indices));
+        let planes = [0, 1, 2].map(|plane| rows.iter().flat_map(|row| row[plane]).collect::<Vec<_>>());
+        let wires = circuit.shared_rows(planes.each_ref().map(Vec::as_slice), rows.len(), 3);
+        let moved: Number = wires.iter().map(|wire| circuit.take(wire, &route)).collect();
+        block_on(circuit.evaluate(&moved, &mut InTheClear::default()));
+        for (plane, got) in share_values(&moved, route.lanes()).into_iter().enumerate() {
+            let word = |row: [[u8; 3]; 3]| row[plane].iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte));
+            prop_assert_eq!(got, route.apply(&rows).into_iter().map(word).collect::<Vec<_>>());
+        }
+    }
+
+    #[test]
+    fn placing_undoes_taking_and_zeroes_the_rest(lanes in vec((0..16u64, any::<bool>()), 1..700)) {
+        let (values, keep): (Vec<u64>, Vec<bool>) = lanes.iter().copied().unzip();
+        let (mut circuit, route) = (Circuit::new(Shape::SMALL), Route::keeping(keep.into_iter()));
+        let number = circuit.public_number(&values, 4);
+        let there_and_back = |wire: Wire| {
+            let hidden = !circuit.conceal(&wire, lanes.len());
+            let taken = circuit.take(&hidden, &route);
+            circuit.place(&taken, &route)
+        };
+        let back: Number = number.into_iter().map(there_and_back).collect();
+        let opened = block_on(circuit.open(&back, &mut InTheClear::default()));
+        let expected: Vec<_> = lanes.iter().map(|&(value, kept)| if kept { value ^ 15 } else { 0 }).collect();
+        prop_assert_eq!(public_values(&opened, lanes.len()), expected);
+    }
+}
