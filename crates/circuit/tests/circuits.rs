@@ -43,7 +43,9 @@ fn arithmetic_has_a_small_and_a_shallow_form() {
     let both = |operation: fn(&mut Circuit, &[Wire], &[Wire]) -> Number| {
         [Shape::SMALL, Shape::SHALLOW].map(|shape| cost(shape, operation))
     };
-    dbg!(both(Circuit::add), both(Circuit::multiply), both(|circuit, x, y| circuit.divide(x, y, false).0));
+    assert_eq!(both(Circuit::add), [(31, 31), (129, 5)]);
+    assert_eq!(both(Circuit::multiply), [(993, 31), (1091, 11)]);
+    assert_eq!(both(|circuit, x, y| circuit.divide(x, y, false).0), [(1085, 588), (2259, 225)]);
 }
 
 #[test]

@@ -131,8 +131,13 @@ mod tests {
 
     /// Every pair of values if the type is narrow, and else pairs from around each power of two.
     fn operands(scalar: Scalar) -> [Vec<u64>; 2] {
-        let near_powers = (0..64).step_by(7).flat_map(|power| [(1u64 << power) - 1, 1 << power, 0x5bd1_e995 << power]);
-        let mut words: Vec<_> = near_powers.flat_map(|word| [word, !word]).chain(0..32).map(|word| word & scalar.mask()).collect();
+        let near_powers =
+            (0..64).step_by(7).flat_map(|power| [(1u64 << power) - 1, 1 << power, 0x5bd1_e995 << power]);
+        let mut words: Vec<_> = near_powers
+            .flat_map(|word| [word, !word])
+            .chain(0..32)
+            .map(|word| word & scalar.mask())
+            .collect();
         words.sort_unstable();
         words.dedup();
         let (x, y) = words.iter().flat_map(|&x| words.iter().map(move |&y| (x, y))).unzip();
@@ -143,8 +148,11 @@ mod tests {
     fn check(op: &Op, scalar: Scalar, result: Scalar, expected: impl Fn(u64, u64) -> u64) {
         let [x, y] = operands(scalar);
         let constant = vec![y[y.len() / 3]; x.len()];
-        let cases = [(&y, [true, true]), (&y, [true, false]), (&y, [false, true]), (&constant, [true, false])];
-        for (shape, (y, shared)) in [Shape::SMALL, Shape::SHALLOW].into_iter().flat_map(|shape| cases.map(|case| (shape, case))) {
+        let cases =
+            [(&y, [true, true]), (&y, [true, false]), (&y, [false, true]), (&constant, [true, false])];
+        for (shape, (y, shared)) in
+            [Shape::SMALL, Shape::SHALLOW].into_iter().flat_map(|shape| cases.map(|case| (shape, case)))
+        {
             let mut circuit = Circuit::new(shape);
             let columns = [(&x, shared[0]), (y, shared[1])].map(|(words, shared)| {
                 let column = Column::clear(scalar, words.clone());
@@ -153,13 +161,20 @@ mod tests {
             let wires = apply(&mut circuit, op, result, &columns).unwrap().wires(&mut circuit);
             let got = public_values(&block_on(circuit.open(&wires, &mut InTheClear::default())), x.len());
             for ((&x, &y), got) in x.iter().zip(y).zip(got) {
-                assert_eq!(got, expected(x, y), "{op:?} of {x} and {y} as {scalar}, {shape:?}, shared: {shared:?}");
+                assert_eq!(
+                    got,
+                    expected(x, y),
+                    "{op:?} of {x} and {y} as {scalar}, {shape:?}, shared: {shared:?}"
+                );
             }
         }
     }
 
     fn integers() -> impl Iterator<Item = Scalar> {
-        [2, 3, 5, 32, 64].into_iter().flat_map(|bits| [Scalar::Unsigned(bits), Scalar::Signed(bits)]).chain([Scalar::Unsigned(1)])
+        [2, 3, 5, 32, 64]
+            .into_iter()
+            .flat_map(|bits| [Scalar::Unsigned(bits), Scalar::Signed(bits)])
+            .chain([Scalar::Unsigned(1)])
     }
 
     #[test]

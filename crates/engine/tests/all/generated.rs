@@ -23,7 +23,8 @@ fn random_programs_give_the_central_results() {
         }
 
         compiled.program.visit(|statement| {
-            let name: String = format!("{:?}", statement.op).chars().take_while(char::is_ascii_alphabetic).collect();
+            let name: String =
+                format!("{:?}", statement.op).chars().take_while(char::is_ascii_alphabetic).collect();
             let shared = statement.op.operands().iter().any(|&var| !compiled.mechanism(var).is_clear());
             *reached.entry((name, shared)).or_insert(0) += 1;
         });

@@ -16,7 +16,6 @@ use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 const SCALARS: [Scalar; 5] =
     [Scalar::Bool, Scalar::Unsigned(3), Scalar::Signed(6), Scalar::Unsigned(9), Scalar::Signed(2)];
 
-
 pub struct Generator {
     rng: StdRng,
     compiled: Compiled,
@@ -51,7 +50,11 @@ impl Generator {
         let shipper = generator.emit(Op::Parameter(0), scalar(Scalar::Party), false);
         generator.emit(Op::Auction, scalar(Scalar::COUNT), false);
         generator.input(0, false, &[Mechanism::Shared, Mechanism::Signed]);
-        generator.input(0, true, &[Mechanism::Shared, Mechanism::Shared, Mechanism::Signed, Mechanism::Shared]);
+        generator.input(
+            0,
+            true,
+            &[Mechanism::Shared, Mechanism::Shared, Mechanism::Signed, Mechanism::Shared],
+        );
         generator.stage(shipper);
         generator.compiled.carried = vec![generator.scope.clone(), Vec::new()];
 
@@ -77,18 +80,31 @@ impl Generator {
             outputs: Vec::new(),
             equivocation_aborts: vec![Giver::Parameter(0)],
         };
-        let state = [5, 9].map(|initial| State { name: format!("from_{initial}"), scalar: SCALARS[3], initial });
+        let state =
+            [5, 9].map(|initial| State { name: format!("from_{initial}"), scalar: SCALARS[3], initial });
         let compiled = Compiled {
             version: Compiled::VERSION,
             options: Options { naive: seed.is_multiple_of(5), ..Options::default() },
-            program: Program { interface, state: state.into(), stages: Vec::new(), variables: Vec::new(), sites: Vec::new() },
+            program: Program {
+                interface,
+                state: state.into(),
+                stages: Vec::new(),
+                variables: Vec::new(),
+                sites: Vec::new(),
+            },
             mechanisms: Vec::new(),
             state: vec![Mechanism::Shared, Mechanism::Replicated],
             carried: Vec::new(),
             givers: Vec::new(),
             recipients: Vec::new(),
         };
-        Self { rng: StdRng::seed_from_u64(seed), compiled, scope: Vec::new(), statements: Vec::new(), nesting: 0 }
+        Self {
+            rng: StdRng::seed_from_u64(seed),
+            compiled,
+            scope: Vec::new(),
+            statements: Vec::new(),
+            nesting: 0,
+        }
     }
 
     fn input(&mut self, stage: u8, slots: bool, mechanisms: &[Mechanism]) {
@@ -106,7 +122,11 @@ impl Generator {
                 (self.variable(scalar(column), Mechanism::Local), self.variable(ty, mechanism))
             })
             .unzip();
-        self.compiled.givers.push(Block { yields: parameters[2..].to_vec(), parameters, statements: Vec::new() });
+        self.compiled.givers.push(Block {
+            yields: parameters[2..].to_vec(),
+            parameters,
+            statements: Vec::new(),
+        });
         self.push(Op::Input { input, label: no_label() }, results);
     }
 
@@ -132,8 +152,13 @@ impl Generator {
         let mut values: Vec<_> = (1..=ty.depth).map(|depth| self.flags(var, depth)).collect();
         values.push(var);
         let shape = (0..ty.depth).fold(Shape::Scalar(ty.scalar), |row, _| Shape::List(row.into()));
-        let parameters: Vec<_> = shape.columns().into_iter().map(|ty| self.variable(ty, Mechanism::Local)).collect();
-        self.compiled.recipients.push(Block { yields: parameters.clone(), parameters, statements: Vec::new() });
+        let parameters: Vec<_> =
+            shape.columns().into_iter().map(|ty| self.variable(ty, Mechanism::Local)).collect();
+        self.compiled.recipients.push(Block {
+            yields: parameters.clone(),
+            parameters,
+            statements: Vec::new(),
+        });
 
         let (stage, public) = (self.compiled.program.stages.len() as u8, !self.is_secret(var));
         let outputs = &mut self.compiled.program.interface.outputs;
@@ -153,7 +178,9 @@ impl Generator {
 
     fn statement(&mut self) {
         let lists: Vec<_> = self.scope.iter().copied().filter(|&var| self.ty(var).depth > 0).collect();
-        let Some(&some_list) = lists.choose(&mut self.rng).filter(|_| self.nesting < 2) else { return self.arithmetic() };
+        let Some(&some_list) = lists.choose(&mut self.rng).filter(|_| self.nesting < 2) else {
+            return self.arithmetic();
+        };
         let (ty, flat) = (self.ty(some_list), self.ty(some_list).depth == 1);
         match self.rng.random_range(0..13) {
             0 | 1 if ty.depth < 3 => drop(self.map(&[some_list], |generator, _| generator.some_work())),
@@ -173,7 +200,8 @@ impl Generator {
             }
             10 => {
                 let item = if ty.depth < 2 && self.rng.random() { ty } else { scalar(self.any_scalar()) };
-                let items = (0..self.rng.random_range(0..4)).flat_map(|_| self.find(|ty, _| ty == item)).collect();
+                let items =
+                    (0..self.rng.random_range(0..4)).flat_map(|_| self.find(|ty, _| ty == item)).collect();
                 self.pure(Op::List(items), list(item));
             }
             _ => self.arithmetic(),
@@ -183,12 +211,16 @@ impl Generator {
     fn arithmetic(&mut self) {
         let ty = self.any_scalar();
         let [x, y] = [(); 2].map(|()| self.operand(ty, true));
-        let operations = [And, Or, Xor, Add, Subtract, Multiply, SaturatingAdd, SaturatingSubtract, Divide, Remainder];
+        let operations =
+            [And, Or, Xor, Add, Subtract, Multiply, SaturatingAdd, SaturatingSubtract, Divide, Remainder];
         let operations = &operations[..if ty == Scalar::Bool { 3 } else { operations.len() }];
         let (op, ty) = match self.rng.random_range(0..8) {
             0 => (Op::Not(x), ty),
             1 => (Op::Equal(x, y), Scalar::Bool),
-            2 => (Op::Less(vec![(x, y), (self.operand(SCALARS[2], true), self.operand(SCALARS[2], true))]), Scalar::Bool),
+            2 => (
+                Op::Less(vec![(x, y), (self.operand(SCALARS[2], true), self.operand(SCALARS[2], true))]),
+                Scalar::Bool,
+            ),
             3 | 4 => (Op::Select { condition: self.operand(Scalar::Bool, true), then: x, otherwise: y }, ty),
             5 => {
                 let when = self.rng.random_bool(0.5).then(|| self.operand(Scalar::Bool, false));
@@ -225,14 +257,20 @@ impl Generator {
     /// Composes maps x -> ax + b, which is associative and far from commutative, beside a body that captures.
     fn accumulate(&mut self, var: Var) {
         let (ty, secret, scan) = (scalar(SCALARS[3]), self.rng.random_bool(0.8), self.rng.random());
-        let (mut lists, captured) = (self.companions(var, ty.scalar, secret), self.operand(ty.scalar, secret));
+        let (mut lists, captured) =
+            (self.companions(var, ty.scalar, secret), self.operand(ty.scalar, secret));
         lists.push(lists[0]);
         let body = self.block(&[(ty, secret); 6], |generator, rows| {
             let mut binary = |binary, x, y| generator.pure(Op::Binary(binary, x, y), ty);
             let (scaled, mixed) = (binary(Multiply, rows[1], rows[3]), binary(Xor, rows[2], rows[5]));
-            vec![binary(Multiply, rows[0], rows[3]), binary(Add, scaled, rows[4]), binary(Xor, mixed, captured)]
+            vec![
+                binary(Multiply, rows[0], rows[3]),
+                binary(Add, scaled, rows[4]),
+                binary(Xor, mixed, captured),
+            ]
         });
-        let results = (0..3).map(|_| self.variable(if scan { list(ty) } else { ty }, mechanism(secret))).collect();
+        let results =
+            (0..3).map(|_| self.variable(if scan { list(ty) } else { ty }, mechanism(secret))).collect();
         self.push(if scan { Op::Scan { lists, body } } else { Op::Reduce { lists, body } }, results);
     }
 
@@ -265,8 +303,13 @@ impl Generator {
         self.push(if group { Op::Group { keys, lists } } else { Op::Sort { keys, lists } }, results);
     }
 
-    fn block(&mut self, parameters: &[(Type, bool)], work: impl FnOnce(&mut Self, &[Var]) -> Vec<Var>) -> Block {
-        let parameters: Vec<_> = parameters.iter().map(|&(ty, secret)| self.variable(ty, mechanism(secret))).collect();
+    fn block(
+        &mut self,
+        parameters: &[(Type, bool)],
+        work: impl FnOnce(&mut Self, &[Var]) -> Vec<Var>,
+    ) -> Block {
+        let parameters: Vec<_> =
+            parameters.iter().map(|&(ty, secret)| self.variable(ty, mechanism(secret))).collect();
         let (around, visible) = (std::mem::take(&mut self.statements), self.scope.len());
         self.scope.extend(&parameters);
         self.nesting += 1;
@@ -296,7 +339,8 @@ impl Generator {
 
     /// Something in scope, more likely a recent thing.
     fn find(&mut self, fits: impl Fn(Type, bool) -> bool) -> Option<Var> {
-        let fitting: Vec<_> = self.scope.iter().copied().filter(|&var| fits(self.ty(var), self.is_secret(var))).collect();
+        let fitting: Vec<_> =
+            self.scope.iter().copied().filter(|&var| fits(self.ty(var), self.is_secret(var))).collect();
         let recent = if self.rng.random_bool(0.6) { fitting.len().saturating_sub(3) } else { 0 };
         fitting[recent..].choose(&mut self.rng).copied()
     }
@@ -327,7 +371,12 @@ impl Generator {
 
     fn variable(&mut self, ty: Type, mechanism: Mechanism) -> Var {
         self.compiled.mechanisms.push(mechanism);
-        self.compiled.program.variables.push(Variable { ty, name: None, site: SiteId(0), mentions: Vec::new() });
+        self.compiled.program.variables.push(Variable {
+            ty,
+            name: None,
+            site: SiteId(0),
+            mentions: Vec::new(),
+        });
         Var(self.compiled.mechanisms.len() as u32 - 1)
     }
 

@@ -26,7 +26,11 @@ impl Scattered {
     fn scatter(&mut self, mut shares: Shares) -> Shares {
         for word in 0..shares.words() {
             let (first, second) = (self.rng.next_u64(), self.rng.next_u64());
-            shares.planes.iter_mut().zip([first ^ second, first, second]).for_each(|(plane, noise)| plane[word] ^= noise);
+            shares
+                .planes
+                .iter_mut()
+                .zip([first ^ second, first, second])
+                .for_each(|(plane, noise)| plane[word] ^= noise);
         }
         shares
     }
@@ -34,13 +38,20 @@ impl Scattered {
     fn scatter_tail(&mut self, rows: &mut Rows, bytes: usize) {
         for byte in rows.bytes() - bytes..rows.bytes() {
             let [first, second, ..] = self.rng.next_u32().to_le_bytes();
-            rows.planes.iter_mut().zip([first ^ second, first, second]).for_each(|(plane, noise)| plane[byte] ^= noise);
+            rows.planes
+                .iter_mut()
+                .zip([first ^ second, first, second])
+                .for_each(|(plane, noise)| plane[byte] ^= noise);
         }
     }
 }
 
 fn gather(shares: &Shares) -> Shares {
-    Shares::public((0..shares.words()).map(|word| shares.planes.iter().fold(0, |sum, plane| sum ^ plane[word])).collect())
+    Shares::public(
+        (0..shares.words())
+            .map(|word| shares.planes.iter().fold(0, |sum, plane| sum ^ plane[word]))
+            .collect(),
+    )
 }
 
 impl Joint for Scattered {
