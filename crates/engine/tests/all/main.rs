@@ -1,3 +1,5 @@
+#![cfg(test)]
+
 mod generated;
 mod generator;
 mod scattered;
