@@ -7,12 +7,19 @@ pub mod interface;
 pub mod interpreter;
 pub mod ir;
 mod json;
+mod lower;
 pub mod scalar;
+mod syntax;
 mod value;
 
 pub use diagnostic::{Diagnostic, File, Mark, Source, Span};
 pub use json::Mismatch;
+pub use lower::lower;
+pub use syntax::KEYWORDS;
 pub use value::Value;
 
 /// The standard library, which is written in the language itself.
 pub const STD: &str = include_str!("std.bh");
+
+/// How many errors one run reports.
+const MAX_ERRORS: usize = 20;

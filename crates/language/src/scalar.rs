@@ -116,6 +116,22 @@ pub enum Binary {
 }
 
 impl Binary {
+    pub const ALL: [Self; 13] = [
+        Self::Add,
+        Self::Subtract,
+        Self::Multiply,
+        Self::SaturatingAdd,
+        Self::SaturatingSubtract,
+        Self::SaturatingMultiply,
+        Self::Divide,
+        Self::Remainder,
+        Self::And,
+        Self::Or,
+        Self::Xor,
+        Self::ShiftLeft,
+        Self::ShiftRight,
+    ];
+
     #[inline]
     pub fn apply(self, scalar: Scalar, left: u64, right: u64) -> u64 {
         let (x, y) = (scalar.number(left), scalar.number(right));

@@ -21,6 +21,7 @@ macro_rules! subcommands {
 
 // For trying a rule on one machine.
 pub mod audit;
+pub mod eval;
 pub mod run;
 
 // For a bidder.
@@ -36,6 +37,7 @@ subcommands! {
     // For the author of a rule.
 
     // For trying a rule on one machine.
+    Eval => eval,
     Run => run,
     Audit => audit,
 

@@ -5,7 +5,7 @@ use crate::Span;
 use serde::{Deserialize, Serialize};
 
 /// `{read: shipper | winner, trust: all}`. A clause that is left out is inferred, or stays as it was.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Label {
     /// Who may read the value.
     pub read: Option<Clause>,
@@ -14,7 +14,7 @@ pub struct Label {
     pub span: Span,
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Clause {
     pub who: Principal,
     /// `despite 3 operators`: the clause must hold even if so many collude, more than the program trusts will.
@@ -22,7 +22,7 @@ pub struct Clause {
     pub span: Span,
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Principal {
     /// `all`: every party and every operator, each on its own.
     All,

@@ -83,7 +83,7 @@ pub struct State {
     pub initial: u64,
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Statement {
     /// One, unless the operation says otherwise.
     pub results: Vec<Var>,
@@ -92,7 +92,7 @@ pub struct Statement {
 }
 
 /// A body that an operation runs many times. It may use any variable that is visible around it.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Block {
     pub parameters: Vec<Var>,
     pub statements: Vec<Statement>,
@@ -102,7 +102,7 @@ pub struct Block {
 
 /// Operands are scalars unless they are called lists. The `keys` and `lists` of one operation all have the
 /// same length, and there is at least one of them.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Op {
     // Scalars.
     Constant(u64),
@@ -277,6 +277,17 @@ impl Op {
         operands!(self, iter_mut)
     }
 
+    /// The variables that its label names.
+    pub fn named_in_labels_mut(&mut self) -> Vec<&mut Var> {
+        let clauses: Vec<_> = match self {
+            Self::Annotate { label, .. } | Self::Input { label, .. } => label.clauses_mut().collect(),
+            Self::Endorse { to, .. } | Self::Declassify { to, .. } => to.clauses_mut().collect(),
+            Self::Output { trust, .. } => trust.iter_mut().collect(),
+            _ => Vec::new(),
+        };
+        clauses.into_iter().flat_map(|clause| clause.who.variables_mut()).collect()
+    }
+
     pub fn body(&self) -> Option<&Block> {
         match self {
             Self::Map { body, .. }
@@ -327,6 +338,18 @@ impl Program {
     /// The innermost span of a site that the author wrote: what to point at when the site is in `std`.
     pub fn authored(&self, site: SiteId) -> Span {
         self.call_chain(site).find(|span| span.is_authored()).unwrap_or(self[site].span)
+    }
+}
+
+impl Type {
+    /// The type of a list of these.
+    pub fn list(self) -> Self {
+        Self { depth: self.depth.saturating_add(1), ..self }
+    }
+
+    /// The type of this list's rows.
+    pub fn row(self) -> Self {
+        Self { depth: self.depth.saturating_sub(1), ..self }
     }
 }
 

@@ -1,0 +1,351 @@
+//! Statements, assignment, `if` and `for`: from mutable variables to single assignment.
+
+use super::{
+    Failed, Lowered, Lowerer,
+    lists::{Rows, slots},
+    scope::LocalId,
+    term::{List, Term},
+    types::{Meeting, Type},
+};
+use crate::{
+    ir::{Block, Op, Var},
+    scalar::{Binary, Scalar},
+    syntax::{Expression, ExpressionKind, If, Name, Pattern, Statement, StatementKind},
+};
+use std::collections::BTreeMap;
+
+/// The variables that some code assigned, and what it left in them.
+type Changes<'a> = BTreeMap<LocalId, Term<'a>>;
+
+/// One step from a variable to the part of it that is assigned.
+enum Access<'a> {
+    Field(&'a Name),
+    Index(Term<'a>),
+}
+
+/// A variable that a loop's body assigns.
+struct Carried<'a> {
+    initial: Term<'a>,
+    /// For each column, whether the body may change it.
+    varies: Vec<bool>,
+}
+
+/// After so many trials, a loop stops telling apart the columns of a variable.
+const FINE_TRIALS: usize = 3;
+
+impl<'a> Lowerer<'a> {
+    pub fn block(&mut self, statements: &'a [Statement], last: Option<&'a Expression>) -> Lowered<Term<'a>> {
+        self.scoped(|this| {
+            let lowered =
+                statements.iter().map(|statement| this.statement(statement)).fold(Ok(()), Result::and);
+            let value = last.map_or(Ok(Term::UNIT), |last| this.expression(last));
+            lowered.and(value)
+        })
+    }
+
+    pub fn statement(&mut self, statement: &'a Statement) -> Lowered<()> {
+        self.step(statement.span, |this| match &statement.node {
+            StatementKind::Let(declaration, value) => {
+                let term = this.expression(value);
+                this.declare(declaration, term, value.span)
+            }
+            StatementKind::Assign { place, operator, value } => {
+                this.expression(value).and_then(|value| this.assign_to(place, *operator, value))
+            }
+            StatementKind::For { pattern, list, body } => this.for_each(pattern, list, body),
+            StatementKind::Expression(expression) => this.expression(expression).map(drop),
+            StatementKind::Output(output) => this.output(output),
+            StatementKind::Abort(guilty) => this.abort(guilty),
+            StatementKind::Input(input) => {
+                let misplaced = this.fail("an input must stand directly in the program's body");
+                this.define(&input.name.node, input.name.span, misplaced).map(drop)
+            }
+            StatementKind::Stage(_) | StatementKind::State(..) | StatementKind::AbortIfEquivocates(_) => {
+                this.fail("this must stand directly in the program's body")
+            }
+        })
+    }
+
+    fn assign_to(&mut self, place: &'a Expression, operator: Option<Binary>, value: Term<'a>) -> Lowered<()> {
+        if let (ExpressionKind::Tuple(places), None, Term::Tuple(parts)) = (&place.node, operator, &value)
+            && places.len() == parts.len()
+        {
+            return places
+                .iter()
+                .zip(parts)
+                .try_for_each(|(place, part)| self.assign_to(place, None, part.clone()));
+        }
+        let mut path = Vec::new();
+        let local = self.place(place, &mut path)?;
+        let changed = self.read(local).and_then(|whole| self.replace(whole, &path, operator, value))?;
+        self.locals[local].assigned_at = self.span();
+        self.assign(local, changed)
+    }
+
+    fn place(&mut self, place: &'a Expression, path: &mut Vec<Access<'a>>) -> Lowered<LocalId> {
+        self.step(place.span, |this| match &place.node {
+            ExpressionKind::Field(whole, name) => {
+                this.place(whole, path).inspect(|_| path.push(Access::Field(name)))
+            }
+            ExpressionKind::Index { list, index } => {
+                let local = this.place(list, path)?;
+                path.push(Access::Index(this.expression(index)?));
+                Ok(local)
+            }
+            ExpressionKind::Name(name) => match this.local(name) {
+                None => this.undefined("variable", name),
+                Some(local) if this.locals[local].term.is_none() => Err(Failed),
+                Some(local) if local < this.frame.first_own => this.fail_with(
+                    format!("a closure cannot assign to `{name}`, which is declared outside it"),
+                    "use a `for` loop, or `fold`",
+                ),
+                Some(local) if !this.locals[local].mutable => {
+                    let error = this.error("type", format!("`{name}` is not mutable"));
+                    Err(this.report(error.related(this.locals[local].declared_at, "declare it with `mut`")))
+                }
+                Some(local) => Ok(local),
+            },
+            _ => this.fail("only a variable, a part of one, or a matching tuple of those can be assigned"),
+        })
+    }
+
+    /// `whole`, with the part at the end of `path` assigned.
+    fn replace(
+        &mut self,
+        mut whole: Term<'a>,
+        path: &[Access<'a>],
+        operator: Option<Binary>,
+        value: Term<'a>,
+    ) -> Lowered<Term<'a>> {
+        match path {
+            [] => {
+                let ty = self.type_of(&whole);
+                let value =
+                    operator.map_or(Ok(value.clone()), |operator| self.arithmetic(operator, whole, value))?;
+                self.conform(value, &ty, Meeting::Assigned)
+            }
+            [Access::Field(name), rest @ ..] => {
+                let part =
+                    self.field(&whole, name).and_then(|part| self.replace(part, rest, operator, value))?;
+                whole.field_mut(&name.node).into_iter().for_each(|field| *field = part.clone());
+                Ok(whole)
+            }
+            [Access::Index(index), rest @ ..] => {
+                let item = self.index(whole.clone(), index.clone())?;
+                let item = self.replace(item, rest, operator, value)?;
+                self.update(whole, index.clone(), item)
+            }
+        }
+    }
+
+    /// Gives a variable a new value, which is held to its label.
+    fn assign(&mut self, local: LocalId, mut term: Term<'a>) -> Lowered<()> {
+        let (name, span) = (self.locals[local].name, self.locals[local].assigned_at);
+        if let Some((label, frame)) = self.locals[local].label {
+            term = self.in_frame(frame, |this| this.step(span, |this| this.annotate(term, label)))?;
+        }
+        let (size, depth) = term.measure();
+        self.admit(size, depth)?;
+        self.christen(&term, name, self.locals[local].declared_at);
+        self.store(local, term);
+        Ok(())
+    }
+
+    fn store(&mut self, local: LocalId, term: Term<'a>) {
+        self.assignments.extend(self.locals[local].term.replace(term).map(|old| (local, old)));
+    }
+
+    /// Runs `body`, and takes back what it assigns to the variables that exist already.
+    fn tentatively<T>(&mut self, body: impl FnOnce(&mut Self) -> T) -> (T, Changes<'a>) {
+        let (earlier, existing) = (self.assignments.len(), self.locals.len());
+        let result = self.scoped(body);
+        let mut changes = Changes::new();
+        for (local, old) in self.assignments.drain(earlier..).rev().filter(|(local, _)| *local < existing) {
+            if let Some(new) = self.locals[local].term.replace(old) {
+                changes.entry(local).or_insert(new);
+            }
+        }
+        (result, changes)
+    }
+
+    pub fn guarded<T>(&mut self, condition: Var, body: impl FnOnce(&mut Self) -> T) -> T {
+        self.guards.push(condition);
+        let result = body(self);
+        self.guards.pop();
+        result
+    }
+
+    /// Whether the code being lowered is reached at all; `None` if it always is.
+    pub fn guard(&mut self) -> Option<Var> {
+        let always = self.builder.flag(true);
+        let guard = self.guards.iter().fold(always, |outer, &inner| self.builder.and(outer, inner));
+        Some(guard).filter(|&guard| self.builder.known(guard) != Some(1))
+    }
+
+    /// Lowers two arms, and leaves in each variable what the arm that is taken assigns.
+    pub fn fork<A, B>(
+        &mut self,
+        condition: Var,
+        then: impl FnOnce(&mut Self) -> Lowered<A>,
+        otherwise: impl FnOnce(&mut Self) -> Lowered<B>,
+    ) -> Lowered<(A, B)> {
+        let denial = self.builder.not(condition);
+        let (first, mut if_so) = self.tentatively(|this| this.guarded(condition, then));
+        let (second, mut if_not) = self.tentatively(|this| this.guarded(denial, otherwise));
+        let results = (first?, second?);
+        let mut assigned: Vec<_> = if_so.keys().chain(if_not.keys()).copied().collect();
+        assigned.sort_unstable();
+        assigned.dedup();
+        for local in assigned {
+            let [then, otherwise] =
+                [&mut if_so, &mut if_not].map(|arm| arm.remove(&local).map_or_else(|| self.read(local), Ok));
+            let merged = self.choose(condition, then?, otherwise?)?;
+            self.assign(local, merged)?;
+        }
+        Ok(results)
+    }
+
+    pub fn conditional(&mut self, If { pattern, condition, then, otherwise }: &'a If) -> Lowered<Term<'a>> {
+        let lower_otherwise =
+            |this: &mut Self| otherwise.as_ref().map_or(Ok(Term::UNIT), |arm| this.expression(arm));
+        let (holds, value) = match pattern {
+            None => (self.scalar(condition, Scalar::Bool)?, Term::UNIT),
+            Some(_) => match self.expression(condition)? {
+                Term::Optional(_, value) if matches!(*value, Term::Unknown) => return lower_otherwise(self),
+                Term::Optional(present, value) => (present, *value),
+                other => {
+                    let message = format!("expected an optional, found `{}`", self.type_of(&other));
+                    return self.step(condition.span, |this| this.fail(message));
+                }
+            },
+        };
+        let lower_then = |this: &mut Self| {
+            let bound = pattern.as_ref().map_or(Ok(()), |pattern| this.bind(pattern, Ok(value)));
+            bound.and(this.expression(then))
+        };
+        let (first, second) = self.fork(holds, lower_then, lower_otherwise)?;
+        if otherwise.is_none() && self.type_of(&first) != Type::Tuple(Vec::new()) {
+            return self.fail_with(
+                "this `if` gives a value, but has no `else`",
+                "add an `else`, or end its last line with `;`",
+            );
+        }
+        self.choose(holds, first, second)
+    }
+
+    /// A loop over an array is unrolled. Any other stays a loop.
+    fn for_each(&mut self, pattern: &'a Pattern, list: &'a Expression, body: &'a Expression) -> Lowered<()> {
+        let once = |this: &mut Self, row| {
+            this.scoped(|this| this.bind(pattern, Ok(row)).and(this.expression(body).map(drop)))
+        };
+        match self.expression(list)? {
+            Term::Array(items) => items.into_iter().try_for_each(|item| once(self, item)),
+            other => match self.step(list.span, |this| this.as_list(other))? {
+                list if list.is_untyped() => Ok(()),
+                list => self.repeat_over(&list, &once),
+            },
+        }
+    }
+
+    /// What a loop carries is found by trial. At first nothing is assumed to change; each trial adds the columns
+    /// that did, and the types that they grew to; the first trial that adds nothing is the loop.
+    fn repeat_over(
+        &mut self,
+        list: &List<'a>,
+        body: &dyn Fn(&mut Self, Term<'a>) -> Lowered<()>,
+    ) -> Lowered<()> {
+        let mut carried = BTreeMap::new();
+        for trial in 0.. {
+            let (mut rows, mut parameters) = (Rows::default(), Vec::new());
+            self.builder.open();
+            let before: Changes = carried
+                .iter()
+                .map(|(&local, carried)| (local, self.enter(carried, &mut parameters)))
+                .collect();
+            let slot = self.row_of(&slots(list), &mut rows);
+            let (lowered, after) = self.tentatively(|this| {
+                before.iter().for_each(|(&local, term)| this.store(local, term.clone()));
+                let Term::Optional(present, row) = slot else { return Ok(()) };
+                this.fork(present, |this| body(this, *row), |_| Ok(())).map(drop)
+            });
+            let after: Lowered<Changes> = lowered.and_then(|()| {
+                after
+                    .into_iter()
+                    .map(|(local, term)| self.leave(term, before.get(&local)).map(|term| (local, term)))
+                    .collect()
+            });
+            let statements = self.builder.close();
+            let after = after?;
+            if !self.widen(&mut carried, &before, &after, trial >= FINE_TRIALS)? {
+                let initial =
+                    carried.values().flat_map(|carried| carried.varying(&carried.initial)).collect();
+                let yields =
+                    carried.iter().flat_map(|(local, carried)| carried.varying(&after[local])).collect();
+                let types: Vec<_> = parameters.iter().map(|&parameter| self.builder.ty(parameter)).collect();
+                parameters.extend(rows.parameters);
+                let op =
+                    Op::Loop { lists: rows.lists, initial, body: Block { parameters, statements, yields } };
+                let mut results = self.builder.emit(op, types).into_iter();
+                return carried.iter().try_for_each(|(&local, carried)| {
+                    self.assign(local, carried.with_varying(|old| results.next().unwrap_or(old)))
+                });
+            }
+        }
+        Ok(())
+    }
+
+    /// A carried variable at the top of the body.
+    fn enter(&mut self, carried: &Carried<'a>, parameters: &mut Vec<Var>) -> Term<'a> {
+        carried.with_varying(|initial| {
+            parameters.push(self.builder.parameter(self.builder.ty(initial)));
+            parameters[parameters.len() - 1]
+        })
+    }
+
+    /// A carried variable at the end of the body.
+    fn leave(&mut self, term: Term<'a>, before: Option<&Term<'a>>) -> Lowered<Term<'a>> {
+        let ty = self.common_type(&[before.unwrap_or(&term), &term])?;
+        self.coerce(term, &ty.settled())
+    }
+
+    /// Adds what a trial changed to what the loop carries. Returns whether there was anything to add.
+    fn widen(
+        &mut self,
+        carried: &mut BTreeMap<LocalId, Carried<'a>>,
+        before: &Changes<'a>,
+        after: &Changes<'a>,
+        coarse: bool,
+    ) -> Lowered<bool> {
+        let mut widened = false;
+        for (&local, term) in after {
+            let ty = self.type_of(term);
+            if before.get(&local).is_none_or(|before| self.type_of(before) != ty) {
+                let initial = self.read(local).and_then(|initial| self.coerce(initial, &ty))?;
+                carried.insert(local, Carried { varies: vec![false; initial.columns().len()], initial });
+                widened = true;
+            }
+            let Some(Carried { initial, varies }) = carried.get_mut(&local) else { continue };
+            for ((varies, initial), last) in varies.iter_mut().zip(initial.columns()).zip(term.columns()) {
+                widened |= (coarse || initial != last) && !std::mem::replace(varies, true);
+            }
+        }
+        Ok(widened)
+    }
+}
+
+impl<'a> Carried<'a> {
+    fn varying(&self, term: &Term<'a>) -> Vec<Var> {
+        term.columns()
+            .into_iter()
+            .zip(&self.varies)
+            .filter(|(_, varies)| **varies)
+            .map(|(column, _)| column)
+            .collect()
+    }
+
+    fn with_varying(&self, mut replace: impl FnMut(Var) -> Var) -> Term<'a> {
+        let mut varies = self.varies.iter();
+        self.initial
+            .substitute(&mut |column| if varies.next() == Some(&true) { replace(column) } else { column })
+    }
+}

@@ -1,0 +1,188 @@
+//! Type-checks a program and lowers it to its core form, in one pass.
+//!
+//! The pass runs the program symbolically. A value is a [`term::Term`], with core variables for leaves; a call
+//! runs the callee's body on its arguments; an `if` runs both arms; a loop's body is run until it is clear what
+//! it carries. So a function is checked at each call, and is generic over types and labels for free.
+//!
+//! Inlining can blow up, so everything is counted, and the first limit to be reached ends the pass.
+
+mod builder;
+mod calls;
+mod control;
+mod convert;
+mod expressions;
+mod labels;
+mod lists;
+mod operators;
+mod outside;
+mod prune;
+mod scope;
+mod term;
+mod types;
+
+use crate::{
+    Diagnostic, File, MAX_ERRORS, STD, Span,
+    interface::Interface,
+    ir::{self, Program, Site, Var},
+    syntax::{self, Item},
+};
+use builder::Builder;
+use scope::{Frame, Globals, Local, LocalId};
+use std::sync::LazyLock;
+use term::Term;
+
+/// In terms made or looked at.
+const MAX_WORK: usize = 4_000_000;
+const MAX_VARIABLES: usize = 200_000;
+/// Of expressions within expressions, through calls too.
+const MAX_DEPTH: usize = 256;
+/// Of maps and loops within each other.
+const MAX_BODIES: usize = 16;
+const MAX_TERM_SIZE: usize = 8_192;
+const MAX_TERM_DEPTH: usize = 24;
+const MAX_ARRAY_LENGTH: usize = 1_024;
+
+static STD_ITEMS: LazyLock<Vec<Item>> =
+    LazyLock::new(|| syntax::parse(STD, File::Std).expect("the standard library is well formed"));
+
+/// Parses, type-checks and lowers a program. Its labels are not checked yet.
+pub fn lower(source: &str) -> Result<Program, Vec<Diagnostic>> {
+    let items = syntax::parse(source, File::Program)?;
+    let mut lowerer = Lowerer::new(&items);
+    let lowered = lowerer.program(&items);
+    let Lowerer { interface, state, stages, builder, errors, .. } = lowerer;
+    if lowered.is_err() || !errors.is_empty() {
+        return Err(errors);
+    }
+    let mut program =
+        Program { interface, state, stages, variables: builder.variables, sites: builder.sites };
+    prune::prune(&mut program);
+    Ok(program)
+}
+
+/// An error has been reported.
+#[derive(Debug, Clone, Copy)]
+struct Failed;
+type Lowered<T> = Result<T, Failed>;
+
+struct Lowerer<'a> {
+    globals: Globals<'a>,
+    builder: Builder,
+    errors: Vec<Diagnostic>,
+
+    frame: Frame,
+    locals: Vec<Local<'a>>,
+    /// Each assignment that may have to be undone, with the value before it.
+    assignments: Vec<(LocalId, Term<'a>)>,
+    /// The conditions that the code being lowered stands under.
+    guards: Vec<Var>,
+    /// Whether this stage has not aborted so far, once it may have.
+    running: Option<Var>,
+
+    interface: Interface,
+    state: Vec<ir::State>,
+    /// The variables that hold the state.
+    lasting: Vec<LocalId>,
+    /// The program's parameters, each with the place of its first word.
+    parameters: Vec<(LocalId, usize)>,
+    /// Those that have ended.
+    stages: Vec<Vec<ir::Statement>>,
+
+    work: usize,
+    depth: usize,
+    exhausted: bool,
+}
+
+impl<'a> Lowerer<'a> {
+    fn new(items: &'a [Item]) -> Self {
+        let mut errors = Vec::new();
+        let globals = Globals::new(items, &STD_ITEMS, &mut errors);
+        errors.truncate(MAX_ERRORS);
+        Self {
+            globals,
+            builder: Builder::new(),
+            errors,
+            frame: Frame::default(),
+            locals: Vec::new(),
+            assignments: Vec::new(),
+            guards: Vec::new(),
+            running: None,
+            interface: outside::blank_interface(),
+            state: Vec::new(),
+            lasting: Vec::new(),
+            parameters: Vec::new(),
+            stages: Vec::new(),
+            work: 0,
+            depth: 0,
+            exhausted: false,
+        }
+    }
+
+    /// Lowers one piece of source, within the limits. Statements and errors are placed at its span.
+    fn step<T>(&mut self, span: Span, body: impl FnOnce(&mut Self) -> Lowered<T>) -> Lowered<T> {
+        let site = self.builder.site_id(Site { span, caller: self.frame.caller });
+        let outer = std::mem::replace(&mut self.builder.site, site);
+        self.depth += 1;
+        let result = self.admit(1, 0).and_then(|()| body(self));
+        self.depth -= 1;
+        self.builder.site = outer;
+        result
+    }
+
+    /// Counts the work of making a term of this size and depth.
+    fn admit(&mut self, size: usize, depth: usize) -> Lowered<()> {
+        self.work = self.work.saturating_add(size);
+        let (message, help) = if self.exhausted {
+            return Err(Failed);
+        } else if size > MAX_TERM_SIZE || depth > MAX_TERM_DEPTH {
+            ("this value has too many parts", "keep many things in a list, not in fixed arrays or tuples")
+        } else if self.depth > MAX_DEPTH || self.builder.level() > MAX_BODIES {
+            (
+                "this is nested too deeply",
+                "a function, a constant or a type cannot be defined in terms of itself",
+            )
+        } else if self.work > MAX_WORK || self.builder.variables.len() > MAX_VARIABLES {
+            (
+                "the program is too large once its calls are inlined",
+                "loop over a range, which unlike an array is not unrolled",
+            )
+        } else {
+            return Ok(());
+        };
+        let failed = self.report(self.error("limit", message).help(help));
+        self.exhausted = true;
+        Err(failed)
+    }
+
+    fn span(&self) -> Span {
+        self.builder.sites[self.builder.site.0 as usize].span
+    }
+
+    /// An error at the piece of source being lowered, or at the author's call of it if that lies in `std`.
+    fn error(&self, code: &str, message: impl Into<String>) -> Diagnostic {
+        let site = |site: ir::SiteId| &self.builder.sites[site.0 as usize];
+        let chain = std::iter::successors(Some(site(self.builder.site)), |inner| inner.caller.map(site));
+        let mut authored = chain.map(|site| site.span).filter(|span| span.is_authored());
+        let error = Diagnostic::new(code, authored.next().unwrap_or_default(), message);
+        match authored.next() {
+            Some(call) if call != error.primary.span => error.related(call, "in this call"),
+            _ => error,
+        }
+    }
+
+    fn report(&mut self, error: Diagnostic) -> Failed {
+        if !self.exhausted && self.errors.iter().all(|earlier| earlier.primary != error.primary) {
+            self.errors.push(error);
+        }
+        self.exhausted |= self.errors.len() >= MAX_ERRORS;
+        Failed
+    }
+
+    fn fail<T>(&mut self, message: impl Into<String>) -> Lowered<T> {
+        Err(self.report(self.error("type", message)))
+    }
+
+    fn fail_with<T>(&mut self, message: impl Into<String>, help: impl Into<String>) -> Lowered<T> {
+        Err(self.report(self.error("type", message).help(help)))
+    }
+}

@@ -1,0 +1,175 @@
+//! Arithmetic, comparisons, casts and ranges.
+
+use super::{
+    Lowered, Lowerer,
+    term::Term,
+    types::{Type, default_scalar},
+};
+use crate::{
+    ir::Var,
+    scalar::{Binary, Scalar},
+    syntax::{self, Expression, Infix},
+};
+
+/// A bound may come from a bidder, who must not be able to make the committee loop for ever.
+const MAX_RANGE: u64 = 4_096;
+
+impl<'a> Lowerer<'a> {
+    pub fn infix(
+        &mut self,
+        operator: Infix,
+        left: &'a Expression,
+        right: &'a Expression,
+    ) -> Lowered<Term<'a>> {
+        if let Infix::And | Infix::Or = operator {
+            let left = self.scalar(left, Scalar::Bool)?;
+            let (matters, binary) = if operator == Infix::And {
+                (left, Binary::And)
+            } else {
+                (self.builder.not(left), Binary::Or)
+            };
+            let right = self.fork(matters, |this| this.scalar(right, Scalar::Bool), |_| Ok(()))?.0;
+            return Ok(Term::Scalar(self.builder.binary(binary, left, right)));
+        }
+        let (left, right) = (self.expression(left), self.expression(right));
+        let (left, right) = (left?, right?);
+        let holds = match operator {
+            Infix::Arithmetic(binary) => return self.arithmetic(binary, left, right),
+            Infix::Range => return self.range(left, right),
+            Infix::Equal | Infix::Unequal => self.equal(left, right)?,
+            Infix::Less | Infix::AtLeast => self.less(left, right)?,
+            _ => self.less(right, left)?,
+        };
+        let denied = matches!(operator, Infix::Unequal | Infix::AtLeast | Infix::AtMost);
+        Ok(Term::Scalar(if denied { self.builder.not(holds) } else { holds }))
+    }
+
+    pub fn arithmetic(&mut self, binary: Binary, left: Term<'a>, right: Term<'a>) -> Lowered<Term<'a>> {
+        if let (Term::Literal(left), Term::Literal(right)) = (&left, &right) {
+            return self.literal(exactly(binary, *left, *right));
+        }
+        let (left, right) = if let Binary::ShiftLeft | Binary::ShiftRight = binary {
+            (self.as_integer(left)?, self.as_unsigned(right)?)
+        } else {
+            let logical = matches!(binary, Binary::And | Binary::Or | Binary::Xor);
+            match self.common_type(&[&left, &right])?.settled() {
+                Type::Scalar(scalar) if scalar.is_integer() || logical && scalar == Scalar::Bool => {
+                    (self.as_scalar(left, scalar)?, self.as_scalar(right, scalar)?)
+                }
+                other => return self.fail(format!("`{}` does not apply to `{other}`", binary.symbol())),
+            }
+        };
+        Ok(Term::Scalar(self.builder.binary(binary, left, right)))
+    }
+
+    fn literal(&mut self, number: Option<i128>) -> Lowered<Term<'a>> {
+        match number.filter(|&number| default_scalar(number, number).is_some()) {
+            Some(number) => Ok(Term::Literal(number)),
+            None => self.fail("this constant does not fit in 64 bits"),
+        }
+    }
+
+    pub fn not(&mut self, value: Term<'a>) -> Lowered<Term<'a>> {
+        match value {
+            Term::Scalar(var) if self.builder.scalar(var) != Scalar::Party => {
+                Ok(Term::Scalar(self.builder.not(var)))
+            }
+            other => self.fail(format!(
+                "`!` takes a boolean or an integer of a stated width, not `{}`",
+                self.type_of(&other)
+            )),
+        }
+    }
+
+    pub fn negate(&mut self, value: Term<'a>) -> Lowered<Term<'a>> {
+        match value {
+            Term::Literal(number) => self.literal(Some(-number)),
+            Term::Scalar(var) if self.builder.scalar(var).is_signed() => {
+                self.arithmetic(Binary::Subtract, Term::Literal(0), value)
+            }
+            other => self.fail(format!("`-` takes a signed integer, not `{}`", self.type_of(&other))),
+        }
+    }
+
+    pub fn cast(&mut self, value: &'a Expression, to: &'a syntax::Type) -> Lowered<Term<'a>> {
+        let (value, to) = (self.expression(value)?, self.resolve(to)?);
+        match (self.type_of(&value).settled(), &to) {
+            (Type::Scalar(from), Type::Scalar(scalar)) if from != Scalar::Party && scalar.is_integer() => {
+                self.coerce(value, &to)
+            }
+            (from, _) => self.fail(format!(
+                "`as` turns an integer or a boolean into an integer, not `{from}` into `{to}`"
+            )),
+        }
+    }
+
+    pub fn equal(&mut self, left: Term<'a>, right: Term<'a>) -> Lowered<Var> {
+        let mut equal = self.builder.flag(true);
+        for (left, right) in self.key_pairs(left, right)? {
+            let part = self.builder.equal(left, right);
+            equal = self.builder.and(equal, part);
+        }
+        Ok(equal)
+    }
+
+    fn less(&mut self, left: Term<'a>, right: Term<'a>) -> Lowered<Var> {
+        self.key_pairs(left, right).map(|pairs| self.builder.less(pairs))
+    }
+
+    fn key_pairs(&mut self, left: Term<'a>, right: Term<'a>) -> Lowered<Vec<(Var, Var)>> {
+        let ty = self.common_type(&[&left, &right])?.settled();
+        let (left, right) = (self.coerce(left, &ty)?, self.coerce(right, &ty)?);
+        Ok(self.key(left)?.columns().into_iter().zip(self.key(right)?.columns()).collect())
+    }
+
+    /// A term whose columns, the first deciding, order values as the language does: `None` after all others.
+    pub fn key(&mut self, value: Term<'a>) -> Lowered<Term<'a>> {
+        match value {
+            Term::Optional(present, value) => {
+                let key = self.key(*value)?;
+                Ok(Term::Tuple(vec![Term::Scalar(self.builder.not(present)), self.canonical(key, present)?]))
+            }
+            Term::List(_) => {
+                self.fail_with("lists cannot be compared", "compare their rows, with `zip` and `all`")
+            }
+            other => other.try_map_parts(|part| self.key(part)),
+        }
+    }
+
+    fn range(&mut self, start: Term<'a>, end: Term<'a>) -> Lowered<Term<'a>> {
+        let ty = self.common_type(&[&start, &end])?.settled();
+        let [start, end] =
+            [start, end].map(|bound| self.coerce(bound, &ty).and_then(|bound| self.as_unsigned(bound)));
+        let (start, end, wide) = (start?, end?, Scalar::Unsigned(64));
+        let wanted = self.builder.binary(Binary::SaturatingSubtract, end, start);
+        if self.builder.known(wanted).is_some_and(|wanted| wanted > MAX_RANGE) {
+            return self.fail(format!("a range holds at most {MAX_RANGE} numbers"));
+        }
+        let (wanted, most) = (self.builder.cast(wanted, wide), self.builder.constant(wide, MAX_RANGE));
+        let within = self.builder.less(vec![(wanted, most)]);
+        let count = self.builder.select(within, wanted, most);
+        let count = self.builder.cast(count, Scalar::COUNT);
+        let steps = self.builder.range(count);
+        let numbers = self.map_columns(&Term::Scalar(steps), |this, step| {
+            let step = this.builder.cast(step.columns()[0], this.builder.scalar(start));
+            Ok(Term::Scalar(this.builder.binary(Binary::Add, start, step)))
+        })?;
+        self.dense(steps, numbers).map(Term::List)
+    }
+}
+
+/// Literals have no width, so they neither wrap nor saturate.
+fn exactly(binary: Binary, left: i128, right: i128) -> Option<i128> {
+    match binary {
+        Binary::Add | Binary::SaturatingAdd => left.checked_add(right),
+        Binary::Subtract | Binary::SaturatingSubtract => left.checked_sub(right),
+        Binary::Multiply | Binary::SaturatingMultiply => left.checked_mul(right),
+        Binary::Divide => Some(left.checked_div(right).unwrap_or(0)),
+        Binary::Remainder => Some(left.checked_rem(right).unwrap_or(left)),
+        Binary::And => Some(left & right),
+        Binary::Or => Some(left | right),
+        Binary::Xor => Some(left ^ right),
+        Binary::ShiftLeft => left.checked_mul(2i128.checked_pow(right.try_into().ok()?)?),
+        Binary::ShiftRight => left.checked_shr(right.try_into().ok()?),
+    }
+}

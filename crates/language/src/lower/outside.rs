@@ -1,0 +1,431 @@
+//! Where a program meets the outside: its committee, roles, parameters, stages, state, inputs and outputs.
+
+use super::{
+    Failed, Lowered, Lowerer,
+    builder::Fact,
+    labels::Owners,
+    lists::slots,
+    term::{List, Term},
+    types::{Meeting, Type},
+};
+use crate::{
+    Span,
+    interface::{self, Field, Giver, Interface, Role, Shape},
+    ir::{self, Label, Op, Principal, Var},
+    scalar::Scalar,
+    syntax::{self, Declaration, Expression, Item, Name, PrincipalKind, Statement, StatementKind, TypeKind},
+};
+use bulkhead_primitives::{Committee, Party};
+
+/// Of roles, of stages, of inputs and of outputs.
+const MAX_OF_A_KIND: usize = 64;
+
+/// The fields that every bid in a list gains.
+const RESERVED_FIELDS: [&str; 2] = ["sender", "slot"];
+
+pub fn blank_interface() -> Interface {
+    Interface {
+        name: String::new(),
+        committee: Committee::Seven,
+        roles: Vec::new(),
+        parameters: Vec::new(),
+        stages: Vec::new(),
+        inputs: Vec::new(),
+        outputs: Vec::new(),
+        equivocation_aborts: Vec::new(),
+    }
+}
+
+impl<'a> Lowerer<'a> {
+    pub fn program(&mut self, items: &'a [Item]) -> Lowered<()> {
+        let (mut programs, mut committees) = (Vec::new(), Vec::new());
+        for item in items {
+            match item {
+                Item::Program { name, parameters, body } => programs.push((name, parameters, body)),
+                Item::Committee { size, tolerated, span } => committees.push((*size, *tolerated, *span)),
+                Item::Role { name, family } => {
+                    self.step(name.span, |this| this.declare_role(name, *family))?
+                }
+                _ => {}
+            }
+        }
+        let [(name, parameters, body)] = programs[..] else {
+            let span = programs.get(1).map_or(Span::default(), |second| second.0.span);
+            return self
+                .step(span, |this| this.fail("a file must have exactly one `program name(..) { .. }`"));
+        };
+        self.interface.name = name.node.clone();
+        let declared =
+            self.step(committees.last().map_or(name.span, |last| last.2), |this| this.committee(&committees));
+        let bound = self.step(name.span, |this| this.bind_parameters(parameters));
+        let lowered = body.iter().map(|statement| self.top_statement(statement)).fold(Ok(()), Result::and);
+        declared.and(bound).and(lowered)?;
+        self.keep_state()?;
+        self.current_stage();
+        self.stages.push(self.builder.end_stage());
+        Ok(())
+    }
+
+    fn committee(&mut self, declarations: &[(u64, u64, Span)]) -> Lowered<()> {
+        self.interface.committee = match declarations {
+            [(7, 2, _)] => Committee::Seven,
+            [(4, 1, _)] => Committee::Four,
+            _ => {
+                return self.fail_with(
+                    "a program must say once which committee it trusts",
+                    "write `committee 7 tolerating 2;` or `committee 4 tolerating 1;`",
+                );
+            }
+        };
+        Ok(())
+    }
+
+    fn declare_role(&mut self, name: &Name, family: bool) -> Lowered<()> {
+        if !name.node.starts_with(|first: char| first.is_ascii_uppercase())
+            || name.node.eq_ignore_ascii_case("operator")
+        {
+            return self.fail("a role's name begins with a capital letter, and is not `Operator`");
+        }
+        self.fresh("role", name, self.interface.roles.iter().map(|role| role.name.clone()).collect())?;
+        self.interface.roles.push(Role { name: name.node.clone(), family });
+        Ok(())
+    }
+
+    /// Checks that there is room for one more of a kind, under this name. Names become file names, so case does
+    /// not tell them apart.
+    fn fresh(&mut self, kind: &str, name: &Name, taken: Vec<String>) -> Lowered<()> {
+        self.step(name.span, |this| match taken.iter().find(|taken| taken.eq_ignore_ascii_case(&name.node)) {
+            Some(taken) => this.fail(format!("the {kind} name `{taken}` is taken")),
+            None if taken.len() >= MAX_OF_A_KIND => {
+                this.fail(format!("a program has at most {MAX_OF_A_KIND} {kind}s"))
+            }
+            None => Ok(()),
+        })
+    }
+
+    pub fn role(&mut self, name: &Name) -> Lowered<u8> {
+        match self.interface.roles.iter().position(|role| role.name == name.node) {
+            Some(role) => Ok(role as u8),
+            None => self.step(name.span, |this| this.undefined("role", &name.node)),
+        }
+    }
+
+    fn bind_parameters(&mut self, parameters: &'a [(Name, syntax::Type)]) -> Lowered<()> {
+        let auction = self.builder.of_scalar(Op::Auction, Scalar::COUNT);
+        self.define("auction", self.span(), Ok(Term::Scalar(auction)))?;
+        let mut bound = Ok(());
+        for (name, ty) in parameters {
+            let first_word = self.interface.parameter_shape().columns().len();
+            let value = self.step(name.span, |this| this.parameter(name, ty, first_word));
+            bound = self
+                .define(&name.node, name.span, value)
+                .map(|local| self.parameters.push((local, first_word)))
+                .and(bound);
+        }
+        bound
+    }
+
+    fn parameter(&mut self, name: &Name, written: &'a syntax::Type, first_word: usize) -> Lowered<Term<'a>> {
+        self.fresh(
+            "parameter",
+            name,
+            self.interface.parameters.iter().map(|field| field.name.clone()).collect(),
+        )?;
+        let (ty, shape) = match &written.node {
+            TypeKind::Named(role)
+                if let Some(role) = self.interface.roles.iter().position(|known| known.name == *role) =>
+            {
+                (Type::PARTY, Shape::Member(role as u8))
+            }
+            _ => self
+                .resolve(written)
+                .and_then(|ty| Ok((ty.clone(), self.fixed_shape("a parameter", &ty)?)))?,
+        };
+        self.interface.parameters.push(Field { name: name.node.clone(), shape });
+        let mut words = first_word..;
+        Ok(self
+            .build(&ty, 0, &mut |this, ty| this.builder.single(Op::Parameter(words.next().unwrap_or(0)), ty)))
+    }
+
+    fn fixed_shape(&mut self, what: &str, ty: &Type<'a>) -> Lowered<Shape> {
+        match ty.shape().filter(|shape| !ty.has_list() && !shape.columns().is_empty()) {
+            Some(shape) => Ok(shape),
+            None => {
+                self.fail(format!("{what} must hold something, and be of a known, fixed size, unlike `{ty}`"))
+            }
+        }
+    }
+
+    fn top_statement(&mut self, statement: &'a Statement) -> Lowered<()> {
+        self.assignments.clear();
+        self.step(statement.span, |this| match &statement.node {
+            StatementKind::Stage(name) => this.begin_stage(name),
+            StatementKind::State(declaration, initial) => this.recall(declaration, initial),
+            StatementKind::Input(input) => {
+                let bids = this.input(input);
+                this.define(&input.name.node, input.name.span, bids).map(drop)
+            }
+            StatementKind::AbortIfEquivocates(names) => {
+                this.givers(names).map(|givers| this.interface.equivocation_aborts.extend(givers))
+            }
+            _ => this.statement(statement),
+        })
+    }
+
+    /// A program that has not named its first stage when that first matters has one called `main`.
+    fn current_stage(&mut self) -> u8 {
+        if self.interface.stages.is_empty() {
+            self.interface.stages.push("main".into());
+        }
+        self.stages.len() as u8
+    }
+
+    fn begin_stage(&mut self, name: &Name) -> Lowered<()> {
+        self.fresh("stage", name, self.interface.stages.clone())?;
+        if !self.interface.stages.is_empty() {
+            self.stages.push(self.builder.end_stage());
+            self.running = None;
+        }
+        self.interface.stages.push(name.node.clone());
+        Ok(())
+    }
+
+    fn recall(&mut self, declaration: &'a Declaration, initial: &'a Expression) -> Lowered<()> {
+        let value = self.recalled(declaration, initial);
+        self.declare(declaration, value, declaration.pattern.span)?;
+        self.lasting.extend(self.frame.innermost);
+        Ok(())
+    }
+
+    fn recalled(&mut self, declaration: &'a Declaration, initial: &'a Expression) -> Lowered<Term<'a>> {
+        let (syntax::PatternKind::Name(name), Some(written)) = (&declaration.pattern.node, &declaration.ty)
+        else {
+            return self.fail("state has one name and a type, as in `state total: u32 = 0;`");
+        };
+        let (ty, initial) = (self.resolve(written)?, self.expression(initial)?);
+        self.fixed_shape("state", &ty)?;
+        let initial = self.conform(initial, &ty, Meeting::Assigned)?;
+        let (first, mut constant) = (self.state.len(), true);
+        initial.paths(name, &mut |var, name| match self.builder.known(var) {
+            Some(initial) => self.state.push(ir::State { name, scalar: self.builder.scalar(var), initial }),
+            None => constant = false,
+        });
+        if !constant {
+            return self.fail("state must start from a constant");
+        }
+        let mut places = first..;
+        Ok(self
+            .build(&ty, 0, &mut |this, ty| this.builder.single(Op::Recall(places.next().unwrap_or(0)), ty)))
+    }
+
+    fn keep_state(&mut self) -> Lowered<()> {
+        let mut places = 0..;
+        for local in self.lasting.clone() {
+            let columns = self.read(local)?.columns();
+            self.step(self.locals[local].assigned_at, |this| {
+                columns
+                    .into_iter()
+                    .zip(&mut places)
+                    .for_each(|(value, state)| drop(this.builder.emit(Op::Keep { state, value }, [])));
+                Ok(())
+            })?;
+        }
+        Ok(())
+    }
+
+    fn givers(&mut self, names: &[Name]) -> Lowered<Vec<Giver>> {
+        let giver = |name: &Name| match self.local(&name.node) {
+            None => self.role(name).map(Giver::Role),
+            Some(local) => match self.parameters.iter().find(|parameter| parameter.0 == local) {
+                Some(&(_, word)) if self.type_of(&self.read(local)?) == Type::PARTY => {
+                    Ok(Giver::Parameter(word))
+                }
+                _ => self.step(name.span, |this| {
+                    this.fail("expected a role, or a party that is a parameter of the program")
+                }),
+            },
+        };
+        names.iter().map(giver).collect()
+    }
+
+    fn input(
+        &mut self,
+        syntax::Input { name, ty, once, givers, label }: &'a syntax::Input,
+    ) -> Lowered<Term<'a>> {
+        let taken = self.interface.inputs.iter().map(|input| input.name.clone());
+        self.fresh("input", name, taken.chain(["auctions".into()]).collect())?;
+        let (givers, stage, written) = (self.givers(givers)?, self.current_stage(), self.resolve(ty)?);
+        let (bid, slots) = match &written {
+            Type::List(bid) => (bid, !once),
+            Type::Optional(bid) => (bid, false),
+            _ => {
+                let help =
+                    format!("write `{written}?` for one bid from one party, or `[{written}]` for many");
+                return self.step(ty.span, |this| {
+                    this.fail_with("a party may stay silent, so an input is an optional or a list", help)
+                });
+            }
+        };
+        let shape = self.step(ty.span, |this| this.bid_shape(bid))?;
+        let input = interface::Input { name: name.node.clone(), stage, givers, slots, shape };
+        let single = self.interface.is_single(&input);
+        if single != matches!(written, Type::Optional(_)) {
+            let help = if single {
+                format!("write `{bid}?`")
+            } else {
+                format!("write `[{bid}] once` for one bid from each")
+            };
+            return self.step(ty.span, |this| {
+                this.fail_with("an input is an optional exactly if it has at most one bid", help)
+            });
+        }
+
+        let envelope = [Scalar::Party, if single { Scalar::Bool } else { Scalar::SLOT }];
+        let scalars =
+            envelope.into_iter().chain(input.shape.columns().into_iter().map(|column| column.scalar));
+        let types: Vec<_> = scalars.map(|scalar| ir::Type { scalar, depth: u8::from(!single) }).collect();
+        let results: Vec<_> = types.into_iter().map(|ty| self.builder.parameter(ty)).collect();
+        let label = self.input_label(label, results[0])?;
+        self.builder.place(Op::Input { input: self.interface.inputs.len(), label }, results.clone());
+        self.interface.inputs.push(input);
+        results[..2].iter().for_each(|&var| self.builder.learn(var, Fact::Envelope));
+        let mut columns = results[2..].iter();
+        let fields = self.build(bid, 0, &mut |_, _| columns.next().copied().unwrap_or(results[0]));
+        if single {
+            self.christen(&Term::Scalar(results[0]), &format!("{}.sender", name.node), name.span);
+            return Ok(Term::optional(results[1], fields));
+        }
+        let envelope = RESERVED_FIELDS.into_iter().zip(results.iter().copied().map(Term::Scalar));
+        let fields = if let Term::Record(fields) = fields { fields } else { vec![("value", fields)] };
+        self.dense(results[0], Term::Record(envelope.chain(fields).collect())).map(Term::List)
+    }
+
+    fn bid_shape(&mut self, bid: &Type<'a>) -> Lowered<Shape> {
+        match bid {
+            Type::Record(fields) if fields.iter().any(|field| RESERVED_FIELDS.contains(&field.0)) => {
+                self.fail("every bid has the fields `sender` and `slot` already")
+            }
+            _ => self.fixed_shape("a bid", bid),
+        }
+    }
+
+    fn input_label(&mut self, label: &'a syntax::Label, sender: Var) -> Lowered<Label> {
+        if label.read.is_none() || label.trust.is_none() {
+            return self.step(label.span, |this| {
+                this.fail_with(
+                    "an input's label must say both who reads it and who trusts it",
+                    "write `{read: sender, trust: sender}`",
+                )
+            });
+        }
+        self.label(label, Owners { sender: Some(sender), each: None })
+    }
+
+    /// Outputs and aborts happen once for an auction, so they cannot stand in a body.
+    fn outside_bodies(&mut self, what: &str, help: &str) -> Lowered<u8> {
+        if self.builder.level() > 0 {
+            return self.fail_with(format!("{what} cannot stand in a loop over a list"), help);
+        }
+        Ok(self.current_stage())
+    }
+
+    pub fn abort(&mut self, guilty: &'a Expression) -> Lowered<()> {
+        self.outside_bodies(
+            "an abort",
+            "find the row first: `if let Some(bid) = bids.find(..) { abort bid.sender; }`",
+        )?;
+        let (guilty, when) = (self.scalar(guilty, Scalar::Party)?, self.guard());
+        self.builder.emit(Op::Abort { guilty, when }, []);
+        let always = self.builder.flag(true);
+        let spared = self.builder.not(when.unwrap_or(always));
+        self.running = Some(self.builder.and(self.running.unwrap_or(always), spared));
+        Ok(())
+    }
+
+    pub fn output(&mut self, syntax::Output { name, to, label, value }: &'a syntax::Output) -> Lowered<()> {
+        let stage =
+            self.outside_bodies("an output", "build a table with `by_sender`, and `output` it `to each`")?;
+        let value = self.expression(value).and_then(|value| self.settle(value))?;
+        self.fresh(
+            "output",
+            name,
+            self.interface.outputs.iter().map(|output| output.name.clone()).collect(),
+        )?;
+        let to_each =
+            matches!(&to.node, PrincipalKind::Path(name, fields) if name.node == "each" && fields.is_empty());
+        let (deliveries, value) =
+            if to_each { self.deliver_rows(value)? } else { self.deliver_whole(to, value)? };
+        let Some(shape) = self.type_of(&value).shape() else {
+            return self.fail_with(
+                "the type of this output is not fully known",
+                "bind it first with `let`, and write its type",
+            );
+        };
+        let trust = match label {
+            Some(syntax::Label { read: Some(read), .. }) => {
+                return self.step(read.span, |this| {
+                    this.fail("an output's readers are those after `to`, so its label has only `trust`")
+                });
+            }
+            Some(label) => self.label(label, Owners::default())?.trust,
+            None => None,
+        };
+        let (output, public) = (self.interface.outputs.len(), deliveries.iter().all(|(to, _)| to.is_none()));
+        self.interface.outputs.push(interface::Output { name: name.node.clone(), stage, public, shape });
+        for (to, when) in deliveries {
+            self.builder
+                .emit(Op::Output { output, to, when, values: value.columns(), trust: trust.clone() }, []);
+        }
+        Ok(())
+    }
+
+    /// Who gets a table's rows and when, and the values as columns.
+    fn deliver_rows(&mut self, value: Term<'a>) -> Lowered<(Vec<Delivery>, Term<'a>)> {
+        let Term::List(table @ List { table: true, .. }) = value else {
+            let message = format!("an output `to each` is a table, not `{}`", self.type_of(&value));
+            return self.fail_with(message, "make one with `by_sender`");
+        };
+        let always = self.builder.flag(true);
+        let guard = self.guard().unwrap_or(always);
+        let rows = self.map_columns(&slots(&table), |this, slot| {
+            let Term::Optional(present, row) = slot else { return Err(Failed) };
+            let row = this.canonical(*row, always)?;
+            Ok(this.only_if(guard, Term::optional(present, row)))
+        })?;
+        let Term::Optional(present, row) = &rows else { return Err(Failed) };
+        let when = Some(*present).filter(|&present| self.builder.known(present) != Some(1));
+        Ok((vec![(Some(row.columns()[0]), when)], row.field("1").cloned().ok_or(Failed)?))
+    }
+
+    fn deliver_whole(
+        &mut self,
+        to: &'a syntax::Principal,
+        value: Term<'a>,
+    ) -> Lowered<(Vec<Delivery>, Term<'a>)> {
+        let (always, guard) = (self.builder.flag(true), self.guard());
+        let recipients = match self.principal(to, Owners::default())? {
+            Principal::All => return Ok((vec![(None, guard)], self.canonical(value, always)?)),
+            Principal::Either(recipients) => recipients,
+            one => vec![one],
+        };
+        let delivery = |recipient| {
+            match recipient {
+            Principal::Party { party, when: None } => Ok((Some(party), guard)),
+            Principal::Party { party, when: Some(when) } => Ok((Some(party), self.guarded(when, Self::guard))),
+            Principal::Role(role) if !self.interface.roles[usize::from(role)].family => {
+                Ok((Some(self.builder.constant(Scalar::Party, Party { role, number: 0 }.to_word())), guard))
+            }
+            _ => self.step(to.span, |this| {
+                this.fail_with(
+                    "an output goes to `all`, to `each`, or to single parties",
+                    "a family is open, so to reach its members make a table of those who bid, with `by_sender`",
+                )
+            }),
+        }
+        };
+        Ok((recipients.into_iter().map(delivery).collect::<Lowered<_>>()?, self.canonical(value, always)?))
+    }
+}
+
+/// The `to` and `when` of an [`Op::Output`].
+type Delivery = (Option<Var>, Option<Var>);

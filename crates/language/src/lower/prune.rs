@@ -1,0 +1,193 @@
+//! Removes what nothing needs, down to single columns of a map, a sort or a loop, and renumbers the rest.
+//!
+//! This is what keeps a secret sort narrow: an author may carry a whole record through it, and pays only for
+//! the fields that are used afterwards.
+
+use super::builder::is_pinned;
+use crate::ir::{Block, Op, Program, SiteId, Statement, Var};
+
+pub fn prune(program: &mut Program) {
+    let mut needs = Needs::of(program);
+    needs.spread();
+    needs.keep_lengths(program);
+    program.stages.iter_mut().for_each(|stage| needs.sweep(stage));
+    renumber(program);
+}
+
+/// A graph of what needs what. Its first nodes are the variables; each of the others is a statement.
+struct Needs {
+    edges: Vec<Vec<usize>>,
+    needed: Vec<bool>,
+    pending: Vec<usize>,
+    /// The statements' nodes, in the order in which they are visited.
+    next_statement: usize,
+}
+
+impl Needs {
+    fn of(program: &Program) -> Self {
+        let variables = program.variables.len();
+        let edges = vec![Vec::new(); variables];
+        let mut needs = Self { edges, needed: Vec::new(), pending: Vec::new(), next_statement: variables };
+        program.stages.iter().flatten().for_each(|statement| needs.add(statement, None));
+        needs
+    }
+
+    fn add(&mut self, Statement { results, op, .. }: &Statement, parent: Option<usize>) {
+        let node = self.edges.len();
+        self.edges.push(parent.into_iter().collect());
+        results.iter().for_each(|result| self.edges[result.index()].push(node));
+        if is_pinned(op) && *op != Op::Random {
+            self.pending.push(node);
+        }
+        let always = match op {
+            Op::Map { lists, body } => {
+                self.pair(results, &body.yields);
+                self.pair(&body.parameters, lists);
+                Vec::new()
+            }
+            Op::Reduce { lists, body } | Op::Scan { lists, body } => {
+                let (earlier, later) = body.parameters.split_at(lists.len());
+                [earlier, later].iter().for_each(|parameters| self.pair(parameters, results));
+                [lists, &body.yields].iter().for_each(|sources| self.pair(results, sources));
+                Vec::new()
+            }
+            Op::Loop { lists, initial, body } => {
+                let (carried, row) = body.parameters.split_at(initial.len());
+                self.pair(carried, results);
+                self.pair(row, lists);
+                [initial, &body.yields].iter().for_each(|sources| self.pair(results, sources));
+                Vec::new()
+            }
+            Op::Sort { keys, lists } | Op::Group { keys, lists } => {
+                self.pair(results, lists);
+                keys.clone()
+            }
+            _ => op
+                .operands()
+                .into_iter()
+                .chain(op.clone().named_in_labels_mut().into_iter().map(|var| *var))
+                .collect(),
+        };
+        self.edges[node].extend(always.iter().map(|var| var.index()));
+        op.body().into_iter().flat_map(|body| &body.statements).for_each(|inner| self.add(inner, Some(node)));
+    }
+
+    fn pair(&mut self, users: &[Var], used: &[Var]) {
+        users.iter().zip(used).for_each(|(user, used)| self.edges[user.index()].push(used.index()));
+    }
+
+    fn spread(&mut self) {
+        self.needed.resize(self.edges.len(), false);
+        while let Some(node) = self.pending.pop() {
+            if !std::mem::replace(&mut self.needed[node], true) {
+                self.pending.extend(&self.edges[node]);
+            }
+        }
+    }
+
+    /// A map or a loop that uses no part of its rows still needs one list, for its length. Later statements
+    /// come first, since the list that is kept may itself come from such a map.
+    fn keep_lengths(&mut self, program: &Program) {
+        let mut statements = Vec::new();
+        program.visit(|statement| statements.push(statement));
+        let mut settled = false;
+        while !std::mem::replace(&mut settled, true) {
+            for (place, statement) in statements.iter().enumerate().rev() {
+                let (Op::Map { lists, body } | Op::Loop { lists, body, .. }) = &statement.op else {
+                    continue;
+                };
+                let row = &body.parameters[body.parameters.len() - lists.len()..];
+                if self.needed[program.variables.len() + place] && !self.flags(row).contains(&true) {
+                    self.pending.push(row[0].index());
+                    self.spread();
+                    settled = false;
+                }
+            }
+        }
+    }
+
+    fn flags(&self, vars: &[Var]) -> Vec<bool> {
+        vars.iter().map(|var| self.needed[var.index()]).collect()
+    }
+
+    fn sweep(&mut self, statements: &mut Vec<Statement>) {
+        statements.retain_mut(|Statement { results, op, .. }| {
+            let needed = self.needed[self.next_statement];
+            self.next_statement += 1;
+            let kept = self.flags(results);
+            let parameters = op.body().map_or(Vec::new(), |body| self.flags(&body.parameters));
+            match op {
+                Op::Map { lists, .. } => retain(lists, &parameters),
+                Op::Loop { lists, initial, .. } => {
+                    retain(lists, &parameters[kept.len()..]);
+                    retain(initial, &kept);
+                }
+                Op::Reduce { lists, .. } | Op::Scan { lists, .. } => retain(lists, &kept),
+                Op::Sort { lists, .. } | Op::Group { lists, .. } => retain(lists, &kept),
+                _ => return needed,
+            }
+            let carried = match op {
+                Op::Reduce { .. } | Op::Scan { .. } => kept.repeat(2),
+                Op::Loop { .. } => [&kept, &parameters[kept.len()..]].concat(),
+                _ => parameters,
+            };
+            if let Some(Block { parameters, statements, yields }) = op.body_mut() {
+                retain(parameters, &carried);
+                retain(yields, &kept);
+                self.sweep(statements);
+            }
+            retain(results, &kept);
+            needed
+        });
+    }
+}
+
+fn retain(vars: &mut Vec<Var>, kept: &[bool]) {
+    let mut kept = kept.iter();
+    vars.retain(|_| kept.next() == Some(&true));
+}
+
+/// Numbers variables in the order of their definitions, and drops the variables and sites that are not used.
+fn renumber(program: &mut Program) {
+    let (mut defined, mut used) = (Vec::new(), vec![false; program.sites.len()]);
+    program.visit(|statement| {
+        defined.extend(
+            statement.results.iter().chain(statement.op.body().iter().flat_map(|body| &body.parameters)),
+        );
+        used[statement.site.0 as usize] = true;
+    });
+    let mut vars = vec![Var(0); program.variables.len()];
+    (0..).zip(&defined).for_each(|(new, old): (u32, &Var)| vars[old.index()] = Var(new));
+    program.variables = defined.iter().map(|&old| program[old].clone()).collect();
+    program.variables.iter().for_each(|variable| used[variable.site.0 as usize] = true);
+
+    // A caller always has a lower number than the sites within its call.
+    for site in (0..used.len()).rev() {
+        if let Some(caller) = program.sites[site].caller.filter(|_| used[site]) {
+            used[caller.0 as usize] = true;
+        }
+    }
+    let (mut sites, all) = (Vec::new(), std::mem::take(&mut program.sites));
+    for (mut site, used) in all.into_iter().zip(used) {
+        sites.push(SiteId(program.sites.len() as u32));
+        site.caller = site.caller.map(|caller| sites[caller.0 as usize]);
+        program.sites.extend(used.then_some(site));
+    }
+    for variable in &mut program.variables {
+        variable.site = sites[variable.site.0 as usize];
+        variable.mentions.sort_unstable();
+        variable.mentions.dedup();
+    }
+    program.stages.iter_mut().flatten().for_each(|statement| rename(statement, &vars, &sites));
+}
+
+fn rename(Statement { results, op, site }: &mut Statement, vars: &[Var], sites: &[SiteId]) {
+    let update = |var: &mut Var| *var = vars[var.index()];
+    *site = sites[site.0 as usize];
+    results.iter_mut().chain(op.operands_mut()).for_each(update);
+    op.named_in_labels_mut().into_iter().for_each(update);
+    if let Some(Block { parameters, statements, yields }) = op.body_mut() {
+        parameters.iter_mut().chain(yields).for_each(update);
+        statements.iter_mut().for_each(|inner| rename(inner, vars, sites));
+    }
+}

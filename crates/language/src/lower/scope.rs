@@ -1,0 +1,229 @@
+//! Names: the items of the program and of `std`, and local variables.
+
+use super::{
+    Failed, Lowered, Lowerer,
+    term::Term,
+    types::{Meeting, Type},
+};
+use crate::{
+    Diagnostic, Span,
+    ir::SiteId,
+    syntax::{self, Declaration, Function, Item, Name, Pattern, PatternKind},
+};
+use std::collections::BTreeMap;
+
+#[derive(Default)]
+pub struct Globals<'a> {
+    items: BTreeMap<&'a str, &'a Item>,
+    /// A name in `std` may have several functions. A call takes the first whose first parameter fits.
+    std: BTreeMap<&'a str, Vec<&'a Function>>,
+}
+
+impl<'a> Globals<'a> {
+    pub fn new(program: &'a [Item], std: &'a [Item], errors: &mut Vec<Diagnostic>) -> Self {
+        let mut globals = Self::default();
+        for item in std {
+            if let Item::Function { name, function } = item {
+                globals.std.entry(&name.node).or_default().push(function);
+            }
+        }
+        for (item, name) in program.iter().filter_map(|item| Some((item, name_of(item)?))) {
+            if let Some(earlier) = globals.items.insert(&name.node, item).and_then(name_of) {
+                let error = Diagnostic::new("name", name.span, format!("`{}` is defined twice", name.node));
+                errors.push(error.related(earlier.span, "first here"));
+            }
+        }
+        globals
+    }
+
+    pub fn item(&self, name: &str) -> Option<&'a Item> {
+        self.items.get(name).copied()
+    }
+
+    /// The author's function hides those of `std`, from the author only. Names in `std` that begin with `_`
+    /// would show which slots are empty, and are its own.
+    pub fn functions(&self, name: &str, authored: bool) -> Vec<&'a Function> {
+        match self.item(name) {
+            Some(Item::Function { function, .. }) if authored => vec![function],
+            _ if authored && name.starts_with('_') => Vec::new(),
+            _ => self.std.get(name).cloned().unwrap_or_default(),
+        }
+    }
+
+    fn names(&self) -> impl Iterator<Item = &'a str> {
+        self.items.keys().chain(self.std.keys()).copied().filter(|name| !name.starts_with('_'))
+    }
+}
+
+fn name_of(item: &Item) -> Option<&Name> {
+    match item {
+        Item::Role { name, .. }
+        | Item::Type { name, .. }
+        | Item::Constant { name, .. }
+        | Item::Function { name, .. } => Some(name),
+        Item::Committee { .. } | Item::Program { .. } => None,
+    }
+}
+
+/// A place in [`Lowerer::locals`].
+pub type LocalId = usize;
+
+/// Where in the source lowering stands.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Frame {
+    /// The latest variable in scope.
+    pub innermost: Option<LocalId>,
+    /// The call of the named function that is being inlined.
+    pub caller: Option<SiteId>,
+    /// Variables before this one belong to a caller, or were captured.
+    pub first_own: LocalId,
+}
+
+pub struct Local<'a> {
+    pub name: &'a str,
+    /// `None` if its definition had an error, so that its uses report no more.
+    pub term: Option<Term<'a>>,
+    pub mutable: bool,
+    /// The label that it was declared with, and the scope in which to read that.
+    pub label: Option<(&'a syntax::Label, Frame)>,
+    pub declared_at: Span,
+    pub assigned_at: Span,
+    outer: Option<LocalId>,
+}
+
+impl<'a> Lowerer<'a> {
+    fn in_scope(&self) -> impl Iterator<Item = LocalId> {
+        std::iter::successors(self.frame.innermost, |&local| self.locals[local].outer)
+    }
+
+    pub fn local(&mut self, name: &str) -> Option<LocalId> {
+        let (distance, found) =
+            self.in_scope().enumerate().find(|&(_, local)| self.locals[local].name == name).unzip();
+        self.work += distance.unwrap_or_else(|| self.in_scope().count()) / 8;
+        found
+    }
+
+    pub fn read(&self, local: LocalId) -> Lowered<Term<'a>> {
+        self.locals[local].term.clone().ok_or(Failed)
+    }
+
+    pub fn undefined<T>(&mut self, what: &str, name: &str) -> Lowered<T> {
+        let known = self.in_scope().map(|local| self.locals[local].name).chain(self.globals.names());
+        let likeness = known.map(|known| (strsim::osa_distance(name, known), known));
+        let error = self.error("name", format!("there is no {what} `{name}`"));
+        Err(match likeness.filter(|(distance, _)| (1..=name.len().div_ceil(3)).contains(distance)).min() {
+            Some((_, known)) => self.report(error.help(format!("did you mean `{known}`?"))),
+            None => self.report(error),
+        })
+    }
+
+    pub fn in_frame<T>(&mut self, frame: Frame, body: impl FnOnce(&mut Self) -> T) -> T {
+        let outer = std::mem::replace(&mut self.frame, frame);
+        let result = body(self);
+        self.frame = outer;
+        result
+    }
+
+    /// Forgets afterwards the names that `body` binds.
+    pub fn scoped<T>(&mut self, body: impl FnOnce(&mut Self) -> T) -> T {
+        self.in_frame(self.frame, body)
+    }
+
+    /// With no local in sight, as for a constant or a named type.
+    pub fn at_top_level<T>(&mut self, body: impl FnOnce(&mut Self) -> T) -> T {
+        self.in_frame(Frame { first_own: self.locals.len(), ..Frame::default() }, body)
+    }
+
+    /// Binds a `let` or a parameter. Its names are bound even if its value had an error.
+    pub fn declare(
+        &mut self,
+        declaration: &'a Declaration,
+        value: Lowered<Term<'a>>,
+        from: Span,
+    ) -> Lowered<()> {
+        let (first, frame) = (self.locals.len(), self.frame);
+        let wanted = declaration.ty.as_ref().map_or(Ok(Type::Any), |ty| self.resolve(ty));
+        let value = self.step(from, |this| {
+            let value = this.conform(value?, &wanted?, Meeting::Declared)?;
+            declaration.label.as_ref().map_or(Ok(value.clone()), |label| this.annotate(value, label))
+        });
+        let bound = self.bind(&declaration.pattern, value);
+        for local in &mut self.locals[first..] {
+            if local.declared_at.file == declaration.pattern.span.file
+                && declaration.pattern.span.range().contains(&local.declared_at.range().start)
+            {
+                local.mutable = declaration.mutable;
+                local.label = declaration.label.as_ref().map(|label| (label, frame));
+            }
+        }
+        bound
+    }
+
+    pub fn bind(&mut self, pattern: &'a Pattern, value: Lowered<Term<'a>>) -> Lowered<()> {
+        let patterns: Vec<&Pattern> = match &pattern.node {
+            PatternKind::Ignore => Vec::new(),
+            PatternKind::Name(name) => return self.define(name, pattern.span, value).map(drop),
+            PatternKind::Tuple(parts) | PatternKind::Array(parts) => parts.iter().collect(),
+            PatternKind::Record(fields) => fields.iter().map(|field| &field.1).collect(),
+        };
+        let parts = self.step(pattern.span, |this| this.take_apart(&pattern.node, value?));
+        let mut bound = parts.as_ref().map(drop).map_err(|_| Failed);
+        let mut parts = parts.into_iter().flatten();
+        for pattern in patterns {
+            bound = self.bind(pattern, parts.next().ok_or(Failed)).and(bound);
+        }
+        bound
+    }
+
+    fn take_apart(&mut self, pattern: &'a PatternKind, value: Term<'a>) -> Lowered<Vec<Term<'a>>> {
+        match (pattern, value) {
+            (PatternKind::Ignore, _) => Ok(Vec::new()),
+            (PatternKind::Tuple(patterns), Term::Tuple(parts))
+            | (PatternKind::Array(patterns), Term::Array(parts))
+                if patterns.len() == parts.len() =>
+            {
+                Ok(parts)
+            }
+            (PatternKind::Record(fields), record @ Term::Record(_)) => {
+                fields.iter().map(|(name, _)| self.field(&record, name)).collect()
+            }
+            (_, other) => self.fail(format!("this pattern does not fit `{}`", self.type_of(&other))),
+        }
+    }
+
+    pub fn define(&mut self, name: &'a str, span: Span, value: Lowered<Term<'a>>) -> Lowered<LocalId> {
+        let (term, local) = (value.ok(), self.locals.len());
+        let defined = term.as_ref().map(|term| self.christen(term, name, span)).ok_or(Failed);
+        let outer = self.frame.innermost.replace(local);
+        self.locals.push(Local {
+            name,
+            term,
+            mutable: false,
+            label: None,
+            declared_at: span,
+            assigned_at: span,
+            outer,
+        });
+        defined.map(|()| local)
+    }
+
+    /// Gives a name of the author's to those of a term's variables that have none.
+    pub fn christen(&mut self, term: &Term<'a>, name: &str, span: Span) {
+        if span.is_authored() {
+            term.paths(name, &mut |var, path| {
+                if self.builder.known(var).is_none() {
+                    self.builder.variables[var.index()].name.get_or_insert(path);
+                }
+            });
+            self.mention(term, span);
+        }
+    }
+
+    pub fn mention(&mut self, term: &Term<'a>, span: Span) {
+        for var in if span.is_authored() { term.columns() } else { Vec::new() } {
+            if self.builder.known(var).is_none() {
+                self.builder.variables[var.index()].mentions.push(span);
+            }
+        }
+    }
+}

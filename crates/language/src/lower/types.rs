@@ -1,0 +1,204 @@
+//! Source types, and the conversions that happen without being asked for.
+//!
+//! Types are structural. Three conversions are silent, as none loses anything: a literal to a type that holds
+//! it, an integer to a wider one, and a fixed array to a list.
+
+use crate::{
+    interface::{Field, Shape},
+    scalar::Scalar,
+};
+use std::fmt;
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Type<'a> {
+    /// `_`, or a type that nothing has fixed yet.
+    Any,
+    /// Literals from the one to the other.
+    Literal(i128, i128),
+    Scalar(Scalar),
+    Optional(Box<Type<'a>>),
+    Tuple(Vec<Type<'a>>),
+    Record(Vec<(&'a str, Type<'a>)>),
+    /// Only a written type leaves the length open.
+    Array(Box<Type<'a>>, Option<usize>),
+    List(Box<Type<'a>>),
+    /// Of (party, value).
+    Table(Box<Type<'a>>),
+    Function,
+}
+
+/// Which of two types may give way.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Meeting {
+    /// Either, as for the arms of an `if`.
+    Equals,
+    /// Only the first: it is assigned to a variable of the second.
+    Assigned,
+    /// As `Assigned`, but the second was written down, and a record may have more fields than it names.
+    Declared,
+}
+
+impl<'a> Type<'a> {
+    pub const PARTY: Self = Self::Scalar(Scalar::Party);
+
+    /// The type to which values of both can be converted.
+    pub fn meet(&self, other: &Self, meeting: Meeting) -> Option<Self> {
+        let either = meeting == Meeting::Equals;
+        let inner = |first: &Self, second: &Self| first.meet(second, meeting).map(Box::new);
+        Some(match (self, other) {
+            (Self::Any, only) | (only, Self::Any) => only.clone(),
+            (Self::Literal(a, b), Self::Literal(c, d)) => {
+                default_scalar(*a.min(c), *b.max(d)).map(|_| Self::Literal(*a.min(c), *b.max(d)))?
+            }
+            (Self::Literal(..) | Self::Scalar(_), Self::Scalar(scalar)) if self.fits(*scalar) => {
+                other.clone()
+            }
+            (Self::Scalar(scalar), Self::Literal(..)) if other.fits(*scalar) => self.clone(),
+            (Self::Scalar(scalar), Self::Scalar(_)) if either && other.fits(*scalar) => self.clone(),
+            (Self::Optional(first), Self::Optional(second)) => Self::Optional(inner(first, second)?),
+            (Self::Tuple(first), Self::Tuple(second)) if first.len() == second.len() => {
+                Self::Tuple(first.iter().zip(second).map(|(a, b)| a.meet(b, meeting)).collect::<Option<_>>()?)
+            }
+            (Self::Record(first), Self::Record(second)) => Self::Record(meet_fields(first, second, meeting)?),
+            (Self::Array(first, length), Self::Array(second, wanted))
+                if wanted.is_none() || wanted == length =>
+            {
+                Self::Array(inner(first, second)?, *length)
+            }
+            (Self::Table(first), Self::Table(second)) => Self::Table(inner(first, second)?),
+            (Self::Array(first, _) | Self::List(first) | Self::Table(first), Self::List(second)) => {
+                Self::List(inner(first, second)?)
+            }
+            (Self::List(first), Self::Array(second, _) | Self::Table(second)) if either => {
+                Self::List(inner(first, second)?)
+            }
+            _ => return None,
+        })
+    }
+
+    /// Whether every value of this type is one of `scalar`.
+    fn fits(&self, scalar: Scalar) -> bool {
+        let holds = |lowest, highest| scalar.is_integer() && scalar.holds(lowest) && scalar.holds(highest);
+        match *self {
+            Self::Literal(lowest, highest) => holds(lowest, highest),
+            Self::Scalar(own) => own == scalar || own.is_integer() && holds(own.lowest(), own.highest()),
+            _ => false,
+        }
+    }
+
+    /// With a type of its own for each literal.
+    pub fn settled(&self) -> Self {
+        let inner = |inner: &Self| Box::new(inner.settled());
+        match self {
+            Self::Literal(lowest, highest) => {
+                Self::Scalar(default_scalar(*lowest, *highest).unwrap_or(Scalar::Signed(64)))
+            }
+            Self::Any | Self::Scalar(_) | Self::Function => self.clone(),
+            Self::Optional(value) => Self::Optional(inner(value)),
+            Self::Tuple(parts) => Self::Tuple(parts.iter().map(Self::settled).collect()),
+            Self::Record(fields) => {
+                Self::Record(fields.iter().map(|(name, ty)| (*name, ty.settled())).collect())
+            }
+            Self::Array(item, length) => Self::Array(inner(item), *length),
+            Self::List(row) => Self::List(inner(row)),
+            Self::Table(row) => Self::Table(inner(row)),
+        }
+    }
+
+    fn parts(&self) -> Vec<&Self> {
+        match self {
+            Self::Any | Self::Literal(..) | Self::Scalar(_) | Self::Function => Vec::new(),
+            Self::Optional(inner) | Self::Array(inner, _) | Self::List(inner) | Self::Table(inner) => {
+                vec![inner]
+            }
+            Self::Tuple(parts) => parts.iter().collect(),
+            Self::Record(fields) => fields.iter().map(|field| &field.1).collect(),
+        }
+    }
+
+    /// Whether it, or any type inside it, passes the test.
+    pub fn contains(&self, test: fn(&Self) -> bool) -> bool {
+        test(self) || self.parts().into_iter().any(|part| part.contains(test))
+    }
+
+    pub fn has_list(&self) -> bool {
+        self.contains(|ty| matches!(ty, Self::List(_) | Self::Table(_)))
+    }
+
+    /// How many terms a value of it is made of.
+    pub fn size(&self) -> usize {
+        let inner = self.parts().into_iter().map(Self::size).fold(0, usize::saturating_add);
+        let copies = if let Self::Array(_, Some(length)) = self { *length } else { 1 };
+        inner.saturating_mul(copies).saturating_add(1)
+    }
+
+    /// `None` if some part is open, or is not data.
+    pub fn shape(&self) -> Option<Shape> {
+        let inner = |inner: &Self| inner.shape().map(Box::new);
+        Some(match self {
+            Self::Any | Self::Literal(..) | Self::Function => return None,
+            Self::Scalar(scalar) => Shape::Scalar(*scalar),
+            Self::Optional(value) => Shape::Optional(inner(value)?),
+            Self::Tuple(parts) => Shape::Tuple(parts.iter().map(Self::shape).collect::<Option<_>>()?),
+            Self::Record(fields) => {
+                let field =
+                    |(name, ty): &(&str, Self)| Some(Field { name: name.to_string(), shape: ty.shape()? });
+                Shape::Record(fields.iter().map(field).collect::<Option<_>>()?)
+            }
+            Self::Array(item, length) => Shape::Array(inner(item)?, (*length)?),
+            Self::List(row) => Shape::List(inner(row)?),
+            Self::Table(row) => Shape::Table(inner(row.parts().get(1)?)?),
+        })
+    }
+}
+
+/// In the order of the second's fields, and then any others of the first.
+fn meet_fields<'a>(
+    first: &[(&'a str, Type<'a>)],
+    second: &[(&'a str, Type<'a>)],
+    meeting: Meeting,
+) -> Option<Vec<(&'a str, Type<'a>)>> {
+    let common = second.iter().map(|(name, wanted)| {
+        Some((*name, first.iter().find(|field| field.0 == *name)?.1.meet(wanted, meeting)?))
+    });
+    let extra = first.iter().filter(|field| second.iter().all(|other| other.0 != field.0));
+    common.chain(extra.map(|field| (meeting == Meeting::Declared).then(|| field.clone()))).collect()
+}
+
+/// The type that literals have if nothing gives them another.
+pub fn default_scalar(lowest: i128, highest: i128) -> Option<Scalar> {
+    let candidates = [Scalar::Unsigned(32), Scalar::Signed(32), Scalar::Unsigned(64), Scalar::Signed(64)];
+    candidates.into_iter().find(|scalar| scalar.holds(lowest) && scalar.holds(highest))
+}
+
+/// `bool`, `party`, `u1` to `u64`, `i2` to `i64`.
+pub fn scalar_named(name: &str) -> Option<Scalar> {
+    let bits = name.get(1..).and_then(|digits| digits.parse().ok());
+    let candidates = [Scalar::Bool, Scalar::Party].into_iter();
+    candidates
+        .chain(bits.filter(|bits| (1..=64).contains(bits)).map(Scalar::Unsigned))
+        .chain(bits.filter(|bits| (2..=64).contains(bits)).map(Scalar::Signed))
+        .find(|scalar| scalar.to_string() == name)
+}
+
+impl fmt::Display for Type<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let join = |parts: Vec<String>| parts.join(", ");
+        match self {
+            Self::Any => f.write_str("_"),
+            Self::Literal(lowest, highest) if lowest == highest => write!(f, "{lowest}"),
+            Self::Literal(lowest, highest) => write!(f, "{lowest} to {highest}"),
+            Self::Scalar(scalar) => write!(f, "{scalar}"),
+            Self::Optional(value) => write!(f, "{value}?"),
+            Self::Tuple(parts) => write!(f, "({})", join(parts.iter().map(Self::to_string).collect())),
+            Self::Record(fields) => {
+                write!(f, "{{ {} }}", join(fields.iter().map(|(name, ty)| format!("{name}: {ty}")).collect()))
+            }
+            Self::Array(item, Some(length)) => write!(f, "[{}; {length}]", item.settled()),
+            Self::Array(item, None) => write!(f, "[{item}; _]"),
+            Self::List(row) => write!(f, "[{row}]"),
+            Self::Table(row) => write!(f, "Table({})", row.parts().get(1).unwrap_or(&&Self::Any)),
+            Self::Function => f.write_str("function"),
+        }
+    }
+}

@@ -1,0 +1,171 @@
+//! The grammar of items and statements.
+
+use super::{
+    expressions::binary,
+    lexer::Kind,
+    parser::{Parsed, Parser},
+    tree::*,
+};
+use crate::Diagnostic;
+
+impl Parser<'_> {
+    pub fn items(&mut self) -> Vec<Item> {
+        let mut items = Vec::new();
+        while self.peek().kind != Kind::End {
+            let start = self.position;
+            match self.item() {
+                Ok(item) => items.push(item),
+                Err(_) => {
+                    self.recover(start);
+                    self.eat("}");
+                }
+            }
+        }
+        items
+    }
+
+    fn item(&mut self) -> Parsed<Item> {
+        let start = self.peek().span;
+        let item = if self.eat("committee") {
+            let size = self.number()?;
+            self.expect("tolerating")?;
+            Item::Committee { size, tolerated: self.number()?, span: self.since(start, ()).span }
+        } else if self.at("family") || self.at("party") {
+            Item::Role { family: self.advance().text == "family", name: self.name()? }
+        } else if self.eat("type") {
+            let name = self.name()?;
+            self.expect("=")?;
+            Item::Type { name, definition: self.ty()? }
+        } else if self.eat("const") {
+            Item::Constant { name: self.name()?, ty: self.after(":", Self::ty)?, value: self.initialiser()? }
+        } else if self.eat("fn") {
+            let name = self.name()?;
+            self.expect("(")?;
+            let (parameters, result) = (self.list(")", Self::declaration)?, self.after("->", Self::ty)?);
+            return Ok(Item::Function {
+                name,
+                function: Function { parameters, result, body: self.braces()? },
+            });
+        } else if self.eat("program") {
+            return self.program();
+        } else {
+            return Err(self.expected("`committee`, `family`, `party`, `type`, `const`, `fn` or `program`"));
+        };
+        self.semicolon().map(|()| item)
+    }
+
+    fn program(&mut self) -> Parsed<Item> {
+        let name = self.name()?;
+        self.expect("(")?;
+        let parameters = self.list(")", Self::typed_name)?;
+        self.expect("{")?;
+        let (mut body, last) = self.statements()?;
+        body.extend(last.map(|last| Spanned { span: last.span, node: StatementKind::Expression(last) }));
+        Ok(Item::Program { name, parameters, body })
+    }
+
+    /// After `{`, up to and including `}`: the statements, and the expression that gives the block its value.
+    pub fn statements(&mut self) -> Parsed<(Vec<Statement>, Option<Expression>)> {
+        let mut statements = Vec::new();
+        while !self.at("}") && self.peek().kind != Kind::End {
+            let start = self.position;
+            let statement = self.node(Self::statement).and_then(|statement| match statement.node {
+                StatementKind::Expression(_) if self.at("}") => Ok((statement, true)),
+                StatementKind::For { .. } => Ok((statement, false)),
+                StatementKind::Expression(Spanned { node: ExpressionKind::If(_), .. }) if !self.at(";") => {
+                    Ok((statement, false))
+                }
+                StatementKind::Assign { .. } if self.at("}") => Ok((statement, false)),
+                _ => self.semicolon().map(|()| (statement, false)),
+            });
+            match statement {
+                Ok((Spanned { node: StatementKind::Expression(last), .. }, true)) => {
+                    return self.expect("}").map(|()| (statements, Some(last)));
+                }
+                Ok((statement, _)) => statements.push(statement),
+                Err(_) => self.recover(start),
+            }
+        }
+        self.expect("}").map(|()| (statements, None))
+    }
+
+    fn statement(&mut self) -> Parsed<StatementKind> {
+        if let Some(help) = absent_construct(self.peek().text) {
+            let token = self.advance();
+            let error =
+                Diagnostic::new("syntax", token.span, format!("the language has no `{}`", token.text));
+            return Err(self.report(error.help(help)));
+        }
+        Ok(if self.eat("let") {
+            StatementKind::Let(self.declaration()?, self.initialiser()?)
+        } else if self.eat("state") {
+            StatementKind::State(Declaration { mutable: true, ..self.declaration()? }, self.initialiser()?)
+        } else if self.eat("for") {
+            let pattern = self.pattern()?;
+            self.expect("in")?;
+            StatementKind::For { pattern, list: self.expression()?, body: self.braces()? }
+        } else if self.eat("stage") {
+            StatementKind::Stage(self.name()?)
+        } else if self.eat("input") {
+            StatementKind::Input(self.input()?)
+        } else if self.eat("output") {
+            StatementKind::Output(self.output()?)
+        } else if self.eat("abort") {
+            self.abort()?
+        } else if self.at("if") {
+            StatementKind::Expression(self.node(Self::conditional)?)
+        } else {
+            self.expression_or_assignment()?
+        })
+    }
+
+    fn initialiser(&mut self) -> Parsed<Expression> {
+        self.expect("=")?;
+        self.expression()
+    }
+
+    fn input(&mut self) -> Parsed<Input> {
+        let ((name, ty), once) = (self.typed_name()?, self.eat("once"));
+        self.expect("from")?;
+        Ok(Input { name, ty, once, givers: self.separated("|", Self::name)?, label: self.label()? })
+    }
+
+    fn output(&mut self) -> Parsed<Output> {
+        let name = self.name()?;
+        self.expect("to")?;
+        let (to, label) = (self.principal()?, self.optional_label()?);
+        let itself = Spanned { node: ExpressionKind::Name(name.node.clone()), span: name.span };
+        Ok(Output { name, to, label, value: self.after("=", Self::expression)?.unwrap_or(itself) })
+    }
+
+    fn abort(&mut self) -> Parsed<StatementKind> {
+        if !self.eat("if") {
+            return Ok(StatementKind::Abort(self.expression()?));
+        }
+        let givers = self.separated("|", Self::name)?;
+        self.expect("equivocates").map(|()| StatementKind::AbortIfEquivocates(givers))
+    }
+
+    fn expression_or_assignment(&mut self) -> Parsed<StatementKind> {
+        let place = self.expression()?;
+        let operator = self.peek().text.strip_suffix('=').and_then(binary);
+        if operator.is_none() && !self.at("=") {
+            return Ok(StatementKind::Expression(place));
+        }
+        self.advance();
+        Ok(StatementKind::Assign { place, operator, value: self.expression()? })
+    }
+}
+
+/// What to write in place of a construct that other languages have.
+fn absent_construct(word: &str) -> Option<&'static str> {
+    match word {
+        "while" | "loop" => {
+            Some("a loop's length is public, so give it a bound: `for _ in 0..LIMIT { if busy { .. } }`")
+        }
+        "break" | "continue" => Some("put the rest of the loop's body under an `if`"),
+        "return" => Some("a function's value is its last expression"),
+        "match" => Some("use `if let Some(value) = optional { .. } else { .. }`"),
+        _ => None,
+    }
+}

@@ -1,0 +1,27 @@
+//! Source text to a tree. The grammar is in `docs/language.md`.
+//!
+//! After an error the parser skips to the next statement or item, so one run reports several. The size of a
+//! file and the depth of its tree are limited, so nothing that walks the tree can overflow the stack.
+
+mod expressions;
+mod items;
+mod lexer;
+mod parser;
+mod tree;
+
+pub use lexer::KEYWORDS;
+pub use tree::*;
+
+use crate::{Diagnostic, File, Span};
+
+const MAX_SOURCE_BYTES: usize = 256 * 1024;
+
+pub fn parse(text: &str, file: File) -> Result<Vec<Item>, Vec<Diagnostic>> {
+    if text.len() > MAX_SOURCE_BYTES {
+        let message = format!("the file has {} bytes, and the limit is {MAX_SOURCE_BYTES}", text.len());
+        return Err(vec![Diagnostic::new("limit", Span::default(), message)]);
+    }
+    let mut parser = parser::Parser::new(lexer::tokens(text, file));
+    let items = parser.items();
+    if parser.errors.is_empty() { Ok(items) } else { Err(parser.errors) }
+}
