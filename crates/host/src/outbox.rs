@@ -63,6 +63,11 @@ impl Sender {
         }
     }
 
+    /// Whether the two are ends of one link.
+    pub fn is_same(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+
     /// Whether nothing that is sent will ever arrive.
     pub fn is_closed(&self) -> bool {
         self.0.queue.lock().closed

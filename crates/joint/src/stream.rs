@@ -26,6 +26,7 @@ pub struct Stream {
     /// The block that the next AND takes its triple from, and how many of its groups are taken.
     block: Arc<Block>,
     groups_taken: usize,
+    and_gates: u64,
     /// Of the block that was multiplied with last.
     corrections: Option<(u32, Corrections)>,
     random: RandomBits,
@@ -49,6 +50,7 @@ impl Stream {
             in_flight: VecDeque::new(),
             block: Arc::new(shared.context.block(number, 0)),
             groups_taken: 0,
+            and_gates: 0,
             corrections: None,
             random: seeds.random_bits(shard, number),
             pads,
@@ -56,6 +58,11 @@ impl Stream {
             carry_write: seeds.carry_pads(shard.window),
             shared,
         }
+    }
+
+    /// How many ANDs it has done, counting every lane of every word.
+    pub fn and_gates(&self) -> u64 {
+        self.and_gates
     }
 
     /// Gives each of so many groups the next triples, in spans that each lie in one block.
@@ -126,6 +133,7 @@ impl Stream {
 impl Joint for Stream {
     async fn and(&mut self, mut x: Shares, y: &Shares) -> Shares {
         assert_eq!(x.words(), y.words(), "the two sides of a layer have the same length");
+        self.and_gates += 64 * x.words() as u64;
         let spans = self.take_triples(x.groups());
         let mut unsent = spans.iter();
         for (block, span) in &spans {

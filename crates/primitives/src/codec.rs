@@ -22,6 +22,11 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
     }
 }
 
+/// Decodes the value that the bytes start with, and gives the rest.
+pub fn decode_start<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8]), Malformed> {
+    postcard::take_from_bytes(bytes).map_err(|_| Malformed)
+}
+
 /// Serde for byte arrays: hex for people, one block of bytes for machines.
 pub mod array {
     use serde::{Deserialize, Deserializer, Serializer, de};

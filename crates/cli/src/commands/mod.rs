@@ -29,6 +29,7 @@ pub mod run;
 // For an operator.
 pub mod control;
 pub mod keygen;
+pub mod worker;
 
 // For the shell.
 pub mod completions;
@@ -45,6 +46,7 @@ subcommands! {
 
     // For an operator.
     Keygen => keygen,
+    Worker => worker,
     Control => control,
 
     // For the shell.

@@ -19,6 +19,7 @@ use crate::{
 use bulkhead_primitives::{
     Certificate, DeploymentId, Digest, Epoch, OperatorId, Roster, Shard, Signed, Statement, Window,
 };
+use bulkhead_sharing::Evidence;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -28,6 +29,7 @@ pub enum Entry {
     Epoch(Unanimous<NewEpoch>),
     Incarnation(Signed<Incarnation>),
     Seal(HeldSeal),
+    Evidence(Box<Evidence>),
 }
 
 /// Why an entry has no effect.
@@ -184,6 +186,7 @@ impl Ledger {
             Entry::Seal(HeldSeal { seal, holds }) => {
                 seal.verify(&self.roster) && holds.iter().all(|hold| hold.verify(&self.roster))
             }
+            Entry::Evidence(evidence) => evidence.check(&self.roster) == Some(evidence.accused()),
         }
     }
 
@@ -202,6 +205,10 @@ impl Ledger {
                 is_next(statement.life, self.life(statement.scope, *signer))
             }
             Entry::Seal(held) => self.allows_seal(held),
+            Entry::Evidence(evidence) if self.named().contains(&evidence.accused()) => {
+                Err(Rejection::Repeated)
+            }
+            Entry::Evidence(_) => Ok(()),
         }
     }
 
@@ -277,6 +284,7 @@ impl Ledger {
                 let deployment = &mut state.deployments[seal.statement.shard.window.deployment as usize];
                 deployment.add_seal(seal.clone(), self.roster.committee().quorum(), epoch);
             }
+            Entry::Evidence(evidence) => drop(state.named.insert(evidence.accused())),
         }
     }
 }

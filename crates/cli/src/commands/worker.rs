@@ -1,0 +1,45 @@
+use crate::{node, supervisor};
+use anyhow::{Context, Result};
+use bulkhead_host::{Host, Runtime, Threads};
+use bulkhead_primitives::SecretKey;
+use bulkhead_protocol::operator::Operator;
+use bulkhead_worker::{Config, Health};
+use std::path::PathBuf;
+use tokio::sync::watch;
+
+/// Runs one of an operator's workers.
+///
+/// It takes bids, and clears the shards that its control node gives it. It may be stopped at any moment, and
+/// started again on a disk that is current, old or empty. It stops on SIGTERM.
+#[derive(Debug, clap::Args)]
+pub struct Arguments {
+    /// The operator's configuration file.
+    #[arg(long, value_name = "FILE")]
+    pub config: PathBuf,
+    /// Which of the file's workers this is, from 0.
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    pub index: usize,
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    run_on(arguments, |host, _, _| host)
+}
+
+/// The same, on a host that `wrap` makes of the real one.
+pub fn run_on(arguments: Arguments, wrap: impl FnOnce(Host, &SecretKey, &Operator) -> Host) -> Result<()> {
+    let Arguments { config: path, index } = arguments;
+    let (operator, key) = node::read_operator(&path)?;
+    let config =
+        Config::new(&operator, index).with_context(|| format!("{} has no worker {index}", path.display()))?;
+    let (process, runtime) = (&operator.workers[index], Runtime::new(Threads::default())?);
+    let host = wrap(runtime.host(&process.folder), &key, &operator);
+    supervisor::attend(&host);
+    let (publish, health) = watch::channel(Health::default());
+    let worker =
+        bulkhead_worker::run_watched(host, config, key, move |health| publish.send_modify(|it| *it = health));
+    let read = move || {
+        let Health { ready, counters } = *health.borrow();
+        node::of_worker(ready, &counters)
+    };
+    runtime.block_on(node::run(process, worker, read))
+}

@@ -1,0 +1,232 @@
+//! Following the control node.
+//!
+//! Either side may restart. A new link starts with a whole ledger, which may be *behind* the worker's own if
+//! the control node lost some of its disk. Entries are counted, so the worker keeps what it has and skips
+//! those that it has seen. While there is no link the shards go on: they take bids and compute as before,
+//! and only what needs the log waits.
+
+use crate::{Config, Error, latest::Latest, shard, view::View, worker::Worker};
+use bulkhead_host::{Host, Limits, Link, Task};
+use bulkhead_primitives::{DeploymentId, Digest, SecretKey, codec};
+use bulkhead_protocol::{
+    feed::{Feed, Report},
+    ledger::Ledger,
+};
+use futures::FutureExt;
+use rand::RngExt;
+use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
+use tokio::sync::mpsc;
+
+const LIMITS: Limits = Limits { frame_bytes: 1 << 30, queue_bytes: 4 << 20 };
+const REDIAL: Duration = Duration::from_millis(50);
+/// How long to wait for the next frame before giving the link up.
+const SILENCE: Duration = Duration::from_secs(5);
+/// The same, once a later frame has come, and this one has probably been lost.
+const GAP: Duration = Duration::from_millis(250);
+
+/// The feed's frames in their order, over one link after another.
+struct Subscription {
+    host: Host,
+    control: String,
+    key: SecretKey,
+    hello: Report,
+    link: Option<Link>,
+    sequence: u64,
+    early: BTreeMap<u64, Feed>,
+}
+
+impl Subscription {
+    async fn next(&mut self) -> Feed {
+        loop {
+            if let Some(feed) = self.early.remove(&self.sequence) {
+                self.sequence += 1;
+                return feed;
+            }
+            if self.link.is_none() {
+                self.connect().await;
+            }
+            if self.receive_in_order().await.is_none() {
+                tracing::debug!("lost the control node");
+                self.link = None;
+                self.early.clear();
+                self.host.sleep(REDIAL).await;
+            }
+        }
+    }
+
+    async fn connect(&mut self) {
+        let connecting = self.host.connect(&self.control, &self.key, self.key.public(), LIMITS);
+        self.link = self.host.timeout(SILENCE, connecting).await.and_then(Result::ok);
+        self.sequence = 0;
+        if let Some(link) = &self.link {
+            link.sender.send(codec::encode(&self.hello));
+        }
+    }
+
+    /// Reads until the frame whose turn it is has come. `None` if the link is no good.
+    async fn receive_in_order(&mut self) -> Option<()> {
+        let (link, mut deadline) = (self.link.as_mut()?, self.host.now() + SILENCE);
+        while !self.early.contains_key(&self.sequence) {
+            if !self.early.is_empty() {
+                deadline = deadline.min(self.host.now() + GAP);
+            }
+            let frame = self.host.timeout(deadline.since(self.host.now()), link.receiver.recv()).await??;
+            let (sequence, feed) = codec::decode::<(u64, Feed)>(&frame).ok()?;
+            if sequence >= self.sequence {
+                self.early.insert(sequence, feed);
+            }
+        }
+        Some(())
+    }
+
+    /// A frame that has already arrived.
+    fn ready(&mut self) -> Option<Feed> {
+        while !self.early.contains_key(&self.sequence) {
+            let frame = self.link.as_mut()?.receiver.recv().now_or_never()??;
+            let (sequence, feed) = codec::decode::<(u64, Feed)>(&frame).ok()?;
+            if sequence >= self.sequence {
+                self.early.insert(sequence, feed);
+            }
+        }
+        self.sequence += 1;
+        self.early.remove(&(self.sequence - 1))
+    }
+}
+
+pub struct Follower {
+    worker: Arc<Worker>,
+    subscription: Subscription,
+    failures: mpsc::UnboundedReceiver<Error>,
+    /// How many entries the control node's ledger has taken.
+    height: u64,
+    /// `None` for a shard that this process has served and let go.
+    shards: BTreeMap<(DeploymentId, u16), Option<Task>>,
+}
+
+impl Follower {
+    /// Waits until the control node has a ledger to give.
+    pub async fn start(host: Host, config: Config, key: SecretKey) -> (Arc<Worker>, Self) {
+        let hello = Report::Hello { address: config.address.clone(), process: Digest(host.rng().random()) };
+        let mut subscription = Subscription {
+            host: host.clone(),
+            control: config.control.clone(),
+            key: key.clone(),
+            hello,
+            link: None,
+            sequence: 0,
+            early: BTreeMap::new(),
+        };
+        let (me, ledger) = loop {
+            if let Feed::Start { me, ledger } = subscription.next().await
+                && let Some(ledger) = Ledger::restore(*ledger)
+            {
+                break (me, ledger);
+            }
+        };
+        let ((failed, failures), height) = (mpsc::unbounded_channel(), ledger.height());
+        let worker = Arc::new(Worker {
+            host,
+            config,
+            key,
+            me,
+            roster: ledger.roster().clone(),
+            view: Latest::new(Arc::new(View::new(ledger))),
+            control: subscription.link.as_ref().map(|link| link.sender.clone()).into(),
+            posts: Default::default(),
+            evidence: Default::default(),
+            counters: Default::default(),
+            failures: failed,
+        });
+        (worker.clone(), Self { worker, subscription, failures, height, shards: BTreeMap::new() })
+    }
+
+    pub async fn follow(mut self) -> Result<Infallible, Error> {
+        loop {
+            let first = tokio::select! {
+                biased;
+                Some(error) = self.failures.recv() => return Err(error),
+                feed = self.subscription.next() => feed,
+            };
+            // Entries come in blocks, and every task that waits on the view wakes once for the lot.
+            let mut draft = None;
+            self.take(first, &mut draft)?;
+            while let Some(feed) = self.subscription.ready() {
+                self.take(feed, &mut draft)?;
+            }
+            if let Some(mut view) = draft {
+                view.forget_old_windows();
+                self.worker.view.update(|shared| *shared = Arc::new(view));
+            }
+        }
+    }
+
+    fn take(&mut self, feed: Feed, draft: &mut Option<View>) -> Result<(), Error> {
+        let worker = self.worker.clone();
+        match feed {
+            Feed::Tick => {}
+            Feed::Assign { deployment, index, fresh } => self.assign(deployment, index, fresh),
+            Feed::Release { deployment, index } => {
+                if self.shards.get_mut(&(deployment, index)).and_then(Option::take).is_some() {
+                    tracing::info!(path = "release-shard", deployment, index, "let a shard go");
+                    worker.posts.lock().remove(&(deployment, index));
+                    worker.report_serving();
+                }
+            }
+            Feed::Published(publication) => {
+                let shard = publication.cleared.shard;
+                if let Some(post) = worker.post(shard.window.deployment, shard.index) {
+                    post.take_publication(*publication);
+                }
+            }
+            news => self.learn(news, draft.get_or_insert_with(|| View::clone(&worker.view())))?,
+        }
+        Ok(())
+    }
+
+    fn learn(&mut self, news: Feed, view: &mut View) -> Result<(), Error> {
+        match news {
+            Feed::Start { ledger, .. } => {
+                let ledger = Ledger::restore(*ledger).filter(|ledger| *ledger.roster() == self.worker.roster);
+                let ledger = ledger.ok_or(Error::OtherCluster)?;
+                tracing::info!(path = "feed-restart", "following the control node again");
+                *self.worker.control.lock() = self.subscription.link.as_ref().map(|link| link.sender.clone());
+                self.worker.report_serving();
+                self.height = ledger.height();
+                if ledger.height() > view.ledger.height() {
+                    view.ledger = ledger;
+                }
+                // We may have missed an order to erase some. Those that may be kept are sent again.
+                view.seeds.clear();
+            }
+            Feed::Entry(entry) => {
+                self.height += 1;
+                if self.height > view.ledger.height() {
+                    view.ledger.replay(&entry).map_err(|_| Error::OtherCluster)?;
+                }
+            }
+            Feed::Seeds { epoch, seeds } => {
+                view.seeds.insert(epoch, Arc::new(codec::decode(&seeds).map_err(|_| Error::OtherCluster)?));
+            }
+            Feed::Erase { epoch } => drop(view.seeds.remove(&epoch)),
+            Feed::Routes { operator, deployment, workers } => {
+                view.routes.insert((deployment, operator), workers.into());
+            }
+            Feed::Close(window) => {
+                let closed = view.closed.entry(window.deployment).or_insert(window);
+                *closed = window.max(*closed);
+            }
+            Feed::Tick | Feed::Assign { .. } | Feed::Release { .. } | Feed::Published(_) => {}
+        }
+        Ok(())
+    }
+
+    fn assign(&mut self, deployment: DeploymentId, index: u16, fresh: bool) {
+        let fresh = match self.shards.get(&(deployment, index)) {
+            Some(Some(_)) => return,
+            Some(None) => false,
+            None => fresh,
+        };
+        let task = self.worker.spawn_vital(shard::serve(self.worker.clone(), deployment, index, fresh));
+        self.shards.insert((deployment, index), Some(task));
+    }
+}

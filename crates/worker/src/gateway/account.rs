@@ -1,0 +1,159 @@
+//! What one party may cost this worker, so that its flood delays nobody but itself.
+
+use crate::wire::Relayed;
+use bulkhead_host::{Host, Sender};
+use bulkhead_primitives::{DeploymentId, Party, Time, codec};
+use bulkhead_protocol::{bidder::Reply, sheet::Refusal};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use std::{sync::Arc, time::Duration};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+/// Work is reckoned in bytes: those read, those written, and a price for whatever else takes time.
+const BYTES_A_SECOND: u64 = 32 << 20;
+/// An allowance saves up for this long at most.
+const BURST: Duration = Duration::from_secs(4);
+const REQUEST_BYTES: usize = 2 << 10;
+/// An honest bidder seldom sends a sheet that is refused for good.
+const REFUSAL_BYTES: usize = 16 << 10;
+/// A bad signature spoils the check of every sheet that it is batched with.
+const FORGERY_BYTES: usize = 4 << 20;
+/// How much of one party's sheets may be waiting for their signatures to be checked.
+const UNCHECKED_BYTES: u32 = 8 << 20;
+
+/// A token bucket, kept as the moment at which it will be full again.
+#[derive(Default)]
+pub struct Allowance(Mutex<Time>);
+
+impl Allowance {
+    pub fn charge(&self, bytes: usize, now: Time) {
+        let mut full = self.0.lock();
+        *full = now.max(*full) + Duration::from_micros(bytes as u64 * 1_000_000 / BYTES_A_SECOND);
+    }
+
+    /// How long until it is no longer overdrawn.
+    pub fn debt(&self, now: Time) -> Duration {
+        self.0.lock().since(now).saturating_sub(BURST)
+    }
+}
+
+/// A way to reach a party.
+pub enum Outlet {
+    Direct(Sender),
+    /// A link from the sibling that the party is connected to.
+    Sibling(Sender),
+}
+
+pub struct Account {
+    pub deployment: DeploymentId,
+    pub party: Party,
+    pub allowance: Allowance,
+    host: Host,
+    outlets: Mutex<Vec<Outlet>>,
+    unchecked: Arc<Semaphore>,
+}
+
+/// Some of a party's room for unchecked sheets, given back when it is dropped.
+pub type Room = OwnedSemaphorePermit;
+
+impl Account {
+    pub fn new(host: Host, deployment: DeploymentId, party: Party) -> Self {
+        let unchecked = Arc::new(Semaphore::new(UNCHECKED_BYTES as usize));
+        Self {
+            deployment,
+            party,
+            allowance: Allowance::default(),
+            host,
+            outlets: Mutex::default(),
+            unchecked,
+        }
+    }
+
+    pub fn add_outlet(&self, new: Outlet) {
+        let mut outlets = self.outlets.lock();
+        if !outlets.iter().any(|outlet| outlet.sender().is_same(new.sender())) {
+            outlets.retain(|outlet| !outlet.sender().is_closed());
+            outlets.push(new);
+        }
+    }
+
+    pub fn charge(&self, bytes: usize) {
+        self.allowance.charge(bytes, self.host.now());
+    }
+
+    pub fn charge_request(&self, frame: &[u8]) {
+        self.charge(REQUEST_BYTES + frame.len());
+    }
+
+    pub fn debt(&self) -> Duration {
+        self.allowance.debt(self.host.now())
+    }
+
+    pub async fn room(&self, bytes: u64) -> Option<Room> {
+        self.unchecked.clone().acquire_many_owned(bytes.min(UNCHECKED_BYTES.into()) as u32).await.ok()
+    }
+
+    pub fn try_room(&self, bytes: u64) -> Option<Room> {
+        self.unchecked.clone().try_acquire_many_owned(bytes.min(UNCHECKED_BYTES.into()) as u32).ok()
+    }
+
+    /// Sends a reply on all of the party's links.
+    pub fn tell(&self, reply: &Reply) {
+        if let Reply::Refused { sheets, reason } = reply {
+            self.charge(match reason {
+                Refusal::BadSignature => FORGERY_BYTES,
+                Refusal::NotReady | Refusal::Late => 0,
+                _ => REFUSAL_BYTES * sheets.len(),
+            });
+        }
+        self.tell_encoded(&codec::encode(reply));
+    }
+
+    pub fn tell_encoded(&self, frame: &Bytes) {
+        self.charge(frame.len());
+        let Self { deployment, party, .. } = *self;
+        for outlet in &*self.outlets.lock() {
+            match outlet {
+                Outlet::Direct(link) => link.send(frame.clone()),
+                Outlet::Sibling(link) => {
+                    link.send(codec::encode(&Relayed { deployment, party, frame: frame.clone() }))
+                }
+            };
+        }
+    }
+
+    /// Passes on a sibling's reply.
+    pub fn relay(&self, frame: &Bytes) {
+        self.charge(frame.len());
+        for outlet in &*self.outlets.lock() {
+            if let Outlet::Direct(link) = outlet {
+                link.send(frame.clone());
+            }
+        }
+    }
+}
+
+impl Outlet {
+    fn sender(&self) -> &Sender {
+        let (Self::Direct(sender) | Self::Sibling(sender)) = self;
+        sender
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_allowance_permits_a_burst_and_then_its_rate() {
+        let (allowance, start) = (Allowance::default(), Time { unix_micros: 1 << 50 });
+        allowance.charge(4 * BYTES_A_SECOND as usize, start);
+        assert_eq!(allowance.debt(start), Duration::ZERO);
+        allowance.charge(3 * BYTES_A_SECOND as usize, start);
+        assert_eq!(allowance.debt(start + Duration::from_secs(1)), Duration::from_secs(2));
+
+        let much_later = start + Duration::from_secs(1000);
+        allowance.charge(5 * BYTES_A_SECOND as usize, much_later);
+        assert_eq!(allowance.debt(much_later), Duration::from_secs(1));
+    }
+}

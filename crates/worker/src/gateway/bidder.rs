@@ -1,0 +1,189 @@
+//! One bidder's link.
+//!
+//! Questions about the ledger are answered here. The rest is about one shard, and goes to its post, on this
+//! worker or on a sibling. A request that cannot be answered yet is dropped, and the bidder asks again.
+
+use super::{Account, GREETING_BYTES, GREETING_TIME, Gateway, account::Outlet};
+use crate::{view::View, worker::Worker};
+use bulkhead_host::{Incoming, Limits, Link};
+use bulkhead_primitives::{AuctionId, Party, PublicKey, Shard, Window, codec};
+use bulkhead_protocol::{
+    bidder::{Calendar, Interest, MAX_REQUEST_BYTES, Reply, Request, Welcome},
+    ledger::{Deployment, Stand},
+    sheet::{Refusal, Sheet},
+};
+use std::{collections::BTreeMap, sync::Arc};
+
+const LIMITS: Limits = Limits { frame_bytes: GREETING_BYTES, queue_bytes: 8 << 20 };
+
+pub async fn attend(gateway: Arc<Gateway>, incoming: Incoming) {
+    let (worker, mut link) = (&gateway.worker, incoming.admit(LIMITS));
+    let Some(welcome) = worker.host.timeout(GREETING_TIME, identify(worker, &mut link)).await.flatten()
+    else {
+        return;
+    };
+    let account = gateway.account(welcome.deployment, welcome.party);
+    let _connected = Connected::new(worker);
+    account.add_outlet(Outlet::Direct(link.sender.clone()));
+    link.receiver.limit_frames(MAX_REQUEST_BYTES);
+
+    let welcome = Reply::Welcome(Box::new(welcome));
+    let answer = |reply: &Reply| {
+        let frame = codec::encode(reply);
+        account.charge(frame.len());
+        link.sender.send(frame);
+    };
+    answer(&welcome);
+    while let Some(frame) = link.receiver.recv().await {
+        account.charge_request(&frame);
+        let debt = account.debt();
+        if !debt.is_zero() {
+            worker.host.sleep(debt).await;
+        }
+        match codec::decode(&frame) {
+            Ok(Request::Hello { .. }) => answer(&welcome),
+            Ok(Request::Submit(sheets)) => submit(&gateway, &account, sheets).await,
+            Ok(request) => match shard_of(&request) {
+                Some(shard) => ask(&gateway, &account, shard, request),
+                None => fact(&worker.view(), &account, request).iter().for_each(answer),
+            },
+            Err(codec::Malformed) => return,
+        }
+    }
+}
+
+/// Waits for a `Hello` that names a deployment in which the link's key is admitted.
+async fn identify(worker: &Worker, link: &mut Link) -> Option<Welcome> {
+    const ATTEMPTS_MAX: usize = 64;
+    for _ in 0..ATTEMPTS_MAX {
+        if let Ok(Request::Hello { deployment }) = codec::decode(&link.receiver.recv().await?) {
+            if let Some(welcome) = welcome(&worker.view(), &deployment, &link.peer) {
+                return Some(welcome);
+            }
+            link.sender.send(codec::encode(&Reply::Unknown));
+        }
+    }
+    None
+}
+
+fn welcome(view: &View, deployment: &str, key: &PublicKey) -> Option<Welcome> {
+    let deployment = view.ledger.deployment_named(deployment)?;
+    Some(Welcome {
+        party: deployment.party_with_key(key)?,
+        genesis: view.ledger.genesis().clone(),
+        deployment: deployment.id,
+        program: deployment.program.clone(),
+    })
+}
+
+fn fact(view: &View, account: &Account, request: Request) -> Option<Reply> {
+    let deployment = view.deployment(account.deployment);
+    match request {
+        Request::Calendar => {
+            Some(Reply::Calendar(Calendar { open: deployment.first_open(), schedule: deployment.schedule }))
+        }
+        Request::PadKeys { epoch } => {
+            let keys = view.seeds.get(&epoch)?.pad_keys(deployment.id, account.party);
+            Some(Reply::PadKeys { epoch, keys: codec::encode(&keys) })
+        }
+        Request::Auctions { round, which } => {
+            let stand = deployment.stand(Window { deployment: deployment.id, round, stage: 0 });
+            matches!(stand, Stand::Open | Stand::Agreed).then(|| {
+                // Looking through the listing is work, however little it finds.
+                account.charge(deployment.auctions(round).len());
+                let auctions = auctions(deployment, round, &which, account.party);
+                Reply::Auctions { round, which, epoch: deployment.epoch_of(round), auctions }
+            })
+        }
+        _ => None,
+    }
+}
+
+fn auctions(deployment: &Deployment, round: u64, which: &Interest, me: Party) -> Vec<(AuctionId, Vec<u64>)> {
+    let is_wanted = |(auction, parameters): &(AuctionId, &Vec<u64>)| match which {
+        Interest::All => true,
+        Interest::NamingMe => deployment.program.form.parties(parameters).any(|party| party == me),
+        Interest::These(these) => these.binary_search(auction).is_ok(),
+    };
+    let wanted = (0..).zip(deployment.auctions(round)).filter(is_wanted);
+    wanted.map(|(auction, parameters)| (auction, parameters.clone())).collect()
+}
+
+/// The shard that a request is about. For sheets, that of the first.
+pub fn shard_of(request: &Request) -> Option<Shard> {
+    match request {
+        Request::MySheets { shard } | Request::Watch { shard, .. } | Request::Record { shard, .. } => {
+            Some(*shard)
+        }
+        Request::Submit(sheets) => sheets.first().map(|sheet| sheet.header.shard),
+        _ => None,
+    }
+}
+
+fn ask(gateway: &Arc<Gateway>, account: &Arc<Account>, shard: Shard, request: Request) {
+    if shard.window.deployment == account.deployment {
+        match gateway.worker.post(account.deployment, shard.index) {
+            Some(post) => post.ask(account, request),
+            None => drop(gateway.forward(account, shard.index, &request)),
+        }
+    }
+}
+
+async fn submit(gateway: &Arc<Gateway>, account: &Arc<Account>, sheets: Vec<Sheet>) {
+    let worker = &gateway.worker;
+    let shards = worker.view().deployment(account.deployment).program.shards;
+    let mut piles = BTreeMap::<Result<Shard, Refusal>, Vec<Sheet>>::new();
+    for sheet in sheets {
+        let shard = sheet.header.shard;
+        let pile = match (shard.window.deployment == account.deployment, sheet.header.party == account.party)
+        {
+            (false, _) => Err(Refusal::WrongProgram),
+            (_, false) => Err(Refusal::BadSignature),
+            _ if shard.index >= shards => Err(Refusal::Malformed),
+            _ => Ok(shard),
+        };
+        piles.entry(pile).or_default().push(sheet);
+    }
+    for (pile, sheets) in piles {
+        match pile.map(|shard| (shard, worker.post(account.deployment, shard.index))) {
+            Ok((shard, Some(post))) => {
+                if let Some(room) = account.room(sheets.iter().map(Sheet::weight_bytes).sum()).await {
+                    post.submit(account, shard.window, sheets, room).await;
+                }
+            }
+            Ok((shard, None)) => {
+                let request = Request::Submit(sheets);
+                if let (false, Request::Submit(sheets)) =
+                    (gateway.forward(account, shard.index, &request), request)
+                {
+                    worker.refuse(account, &sheets, Refusal::NotReady);
+                }
+            }
+            Err(reason) => worker.refuse(account, &sheets, reason),
+        }
+    }
+}
+
+impl Worker {
+    pub fn refuse(&self, account: &Account, sheets: &[Sheet], reason: Refusal) {
+        self.counters.lock().sheets_refused += sheets.len() as u64;
+        let sheets = sheets.iter().map(|sheet| sheet.id(self.roster.genesis())).collect();
+        account.tell(&Reply::Refused { sheets, reason });
+    }
+}
+
+/// Counts a bidder for as long as its task lives.
+struct Connected<'a>(&'a Worker);
+
+impl<'a> Connected<'a> {
+    fn new(worker: &'a Worker) -> Self {
+        worker.counters.lock().bidders += 1;
+        Self(worker)
+    }
+}
+
+impl Drop for Connected<'_> {
+    fn drop(&mut self) {
+        self.0.counters.lock().bidders -= 1;
+    }
+}

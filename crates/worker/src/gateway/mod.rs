@@ -1,0 +1,90 @@
+//! The worker's one listening address.
+//!
+//! A link's key says who is calling: a bidder (`bidder`), a sibling that relays for bidders (`relay`), or
+//! another operator's worker. Each key has a number of links of its own, and a new one pushes out its oldest.
+//! Keys that we do not know share one such number, so strangers can crowd out only each other.
+
+mod account;
+mod bidder;
+mod relay;
+
+pub use account::{Account, Allowance, Room};
+
+use crate::{
+    wire::{Greeting, SIBLING_LIMITS},
+    worker::Worker,
+};
+use bulkhead_host::{Incoming, Limits, Listener, Task};
+use bulkhead_primitives::{DeploymentId, OperatorId, Party, PublicKey, codec};
+use parking_lot::Mutex;
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+const BIDDER_LINKS_MAX: usize = 8;
+const STRANGER_LINKS_MAX: usize = 256;
+/// Links from siblings, or another operator's that have not yet said what they are for.
+const OPERATOR_LINKS_MAX: usize = 4096;
+/// How long a caller has to say what it comes for, and in how many bytes.
+const GREETING_TIME: Duration = Duration::from_secs(10);
+const GREETING_BYTES: usize = 1024;
+
+struct Gateway {
+    worker: Arc<Worker>,
+    accounts: Mutex<BTreeMap<(DeploymentId, Party), Arc<Account>>>,
+    siblings: relay::Siblings,
+}
+
+impl Gateway {
+    /// Only for a party that has been admitted, which bounds their number.
+    fn account(&self, deployment: DeploymentId, party: Party) -> Arc<Account> {
+        let open = || Arc::new(Account::new(self.worker.host.clone(), deployment, party));
+        self.accounts.lock().entry((deployment, party)).or_insert_with(open).clone()
+    }
+}
+
+pub async fn listen(worker: Arc<Worker>, mut listener: Listener) {
+    let gateway = Arc::new(Gateway { worker, accounts: Mutex::default(), siblings: Default::default() });
+    let worker = &gateway.worker;
+    let mut links = BTreeMap::<Option<PublicKey>, VecDeque<Task>>::new();
+    loop {
+        let incoming = listener.accept().await;
+        let key = incoming.peer().clone();
+        let (owner, links_max, task) = if let Some(operator) = worker.roster.operator(&key) {
+            (Some(key), OPERATOR_LINKS_MAX, worker.host.spawn(greet(gateway.clone(), operator, incoming)))
+        } else {
+            let view = worker.view();
+            let is_admitted = view.ledger.deployments().iter().any(|it| it.party_with_key(&key).is_some());
+            let task = worker.host.spawn(bidder::attend(gateway.clone(), incoming));
+            if is_admitted { (Some(key), BIDDER_LINKS_MAX, task) } else { (None, STRANGER_LINKS_MAX, task) }
+        };
+        let tasks = links.entry(owner).or_default();
+        tasks.retain(|task| !task.is_finished());
+        if tasks.len() == links_max {
+            tasks.pop_front();
+        }
+        tasks.push_back(task);
+    }
+}
+
+async fn greet(gateway: Arc<Gateway>, operator: OperatorId, incoming: Incoming) {
+    let worker = &gateway.worker;
+    let mut link = incoming.admit(Limits { frame_bytes: GREETING_BYTES, ..SIBLING_LIMITS });
+    let frame = worker.host.timeout(GREETING_TIME, link.receiver.recv()).await.flatten();
+    match (frame.and_then(|frame| codec::decode(&frame).ok()), operator == worker.me) {
+        (Some(Greeting::Sibling), true) => relay::attend(&gateway, link).await,
+        (Some(Greeting::Counterpart { deployment, index }), false) => {
+            if let Some(post) = worker.post(deployment, index) {
+                post.counterparts.adopt(operator, link);
+            }
+        }
+        (Some(Greeting::Joint { deployment, index }), false) => {
+            if let Some(post) = worker.post(deployment, index) {
+                post.joint.adopt(operator, link);
+            }
+        }
+        _ => {}
+    }
+}

@@ -1,0 +1,94 @@
+//! Passing a bidder's requests to the sibling that serves their shard.
+//!
+//! A bidder keeps one link to each operator, and a worker one to each sibling, so neither grows as bidders
+//! times workers. Siblings trust each other to say whose request it is. Since all parties share a sibling's
+//! link, it never waits for any one of them: a request that would have to is dropped.
+
+use super::{Account, Gateway, account::Outlet, bidder::shard_of};
+use crate::wire::{Greeting, Relayed, SIBLING_LIMITS};
+use bulkhead_host::{Dial, Event, Events, Link, Sender, Task};
+use bulkhead_primitives::codec;
+use bulkhead_protocol::{
+    bidder::Request,
+    sheet::{Refusal, Sheet},
+};
+use parking_lot::Mutex;
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Weak},
+};
+
+/// The links that this worker has dialled, by address.
+#[derive(Default)]
+pub struct Siblings(Mutex<BTreeMap<String, (Sender, Task)>>);
+
+impl Gateway {
+    /// Whether the request is on its way.
+    pub(super) fn forward(self: &Arc<Self>, account: &Account, index: u16, request: &Request) -> bool {
+        let (worker, view) = (&self.worker, self.worker.view());
+        let route = view.route(worker.me, account.deployment, index);
+        let Some(address) = route.filter(|address| *address != worker.config.address) else { return false };
+        let relayed =
+            Relayed { deployment: account.deployment, party: account.party, frame: codec::encode(request) };
+        self.sibling(address).send(codec::encode(&relayed))
+    }
+
+    fn sibling(self: &Arc<Self>, address: &str) -> Sender {
+        let (worker, mut siblings) = (&self.worker, self.siblings.0.lock());
+        if let Some((sender, _)) = siblings.get(address) {
+            return sender.clone();
+        }
+        let (sender, events) = worker.host.dial(Dial {
+            address: address.into(),
+            key: worker.key.clone(),
+            peer: worker.key.public().clone(),
+            limits: SIBLING_LIMITS,
+            greeting: Some(codec::encode(&Greeting::Sibling)),
+        });
+        let task = worker.host.spawn(pass_back(Arc::downgrade(self), events));
+        siblings.insert(address.into(), (sender.clone(), task));
+        sender
+    }
+}
+
+async fn pass_back(gateway: Weak<Gateway>, mut events: Events) {
+    loop {
+        if let Event::Frame(frame) = events.recv().await
+            && let Ok(Relayed { deployment, party, frame }) = codec::decode(&frame)
+            && let Some(gateway) = gateway.upgrade()
+        {
+            gateway.account(deployment, party).relay(&frame);
+        }
+    }
+}
+
+/// Serves a link that a sibling has dialled.
+pub async fn attend(gateway: &Gateway, mut link: Link) {
+    link.receiver.limit_frames(SIBLING_LIMITS.frame_bytes);
+    while let Some(frame) = link.receiver.recv().await {
+        let Ok(Relayed { deployment, party, frame }) = codec::decode(&frame) else { continue };
+        let account = gateway.account(deployment, party);
+        if account.debt().is_zero()
+            && let Ok(request) = codec::decode(&frame)
+        {
+            account.add_outlet(Outlet::Sibling(link.sender.clone()));
+            account.charge_request(&frame);
+            serve(gateway, &account, request).await;
+        }
+    }
+}
+
+async fn serve(gateway: &Gateway, account: &Arc<Account>, request: Request) {
+    let Some(shard) = shard_of(&request) else { return };
+    match (gateway.worker.post(account.deployment, shard.index), request) {
+        (Some(post), Request::Submit(sheets)) => {
+            match account.try_room(sheets.iter().map(Sheet::weight_bytes).sum()) {
+                Some(room) => post.submit(account, shard.window, sheets, room).await,
+                None => gateway.worker.refuse(account, &sheets, Refusal::NotReady),
+            }
+        }
+        (None, Request::Submit(sheets)) => gateway.worker.refuse(account, &sheets, Refusal::NotReady),
+        (Some(post), request) => post.ask(account, request),
+        (None, _) => {}
+    }
+}

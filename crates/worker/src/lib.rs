@@ -1,0 +1,98 @@
+//! An operator's worker: it takes bids, computes on them with its counterparts, and serves the results.
+//!
+//! A worker decides nothing. Its control node feeds it the log, the seeds and its share of the shards
+//! (`feed`), and all that it computes follows from those, so it may be killed or replaced at any moment.
+//!
+//! - To bidders, every worker is a gateway to the whole operator (`gateway`).
+//! - For each shard that it is given, it works with one counterpart at each other operator (`shard`).
+//!
+//! What it keeps on disk, each in a journal of its own:
+//!
+//! | journal | holds | until |
+//! | --- | --- | --- |
+//! | `mark-…` | whether this disk has seen every life of a shard | for good |
+//! | `intake-…` | one window's sheets and books | its record is stored |
+//! | `record-…` | one window's public record | for good |
+//!
+//! None of that is secret. Seeds and shares live in memory only.
+
+mod feed;
+mod gateway;
+mod latest;
+mod shard;
+mod view;
+pub mod wire;
+mod worker;
+
+use bulkhead_host::{DiskError, Host};
+use bulkhead_primitives::SecretKey;
+use bulkhead_protocol::{feed::Counters, operator::Operator};
+use std::{convert::Infallible, io, time::Duration};
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Config {
+    /// Where this operator's control node listens.
+    pub control: String,
+    /// What the worker binds.
+    pub listen: String,
+    /// Where others reach it. It is also its name at the control node.
+    pub address: String,
+    /// Makes no triples before the close.
+    pub cold: bool,
+    /// How long a restarted shard waits for five peers before four will do. `None` is for ever.
+    pub grace: Option<Duration>,
+}
+
+impl Config {
+    /// For the worker at this place in an operator's file.
+    pub fn new(operator: &Operator, index: usize) -> Option<Self> {
+        let process = operator.workers.get(index)?;
+        Some(Self {
+            control: operator.control.address.clone(),
+            listen: process.listen().into(),
+            address: process.address.clone(),
+            cold: operator.policy.cold,
+            grace: operator.policy.grace(),
+        })
+    }
+}
+
+/// How a worker is doing.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Health {
+    /// It hears from its control node, and takes bids for every shard that it has begun to serve.
+    pub ready: bool,
+    pub counters: Counters,
+}
+
+/// Why a worker stops. Starting it again is always safe.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("cannot listen on {address}")]
+    Listen { address: String, source: io::Error },
+    #[error(transparent)]
+    Disk(#[from] DiskError),
+    #[error("the control node now belongs to another cluster")]
+    OtherCluster,
+}
+
+/// Works until something goes wrong that only a restart can mend. `key` is the operator's identity.
+pub async fn run(host: Host, config: Config, key: SecretKey) -> Result<Infallible, Error> {
+    run_watched(host, config, key, |_| ()).await
+}
+
+/// The same, telling `watcher` how it is doing about once a second.
+pub async fn run_watched(
+    host: Host,
+    config: Config,
+    key: SecretKey,
+    watcher: impl Fn(Health) + Send + 'static,
+) -> Result<Infallible, Error> {
+    let listener = host.listen(&config.listen, &key).await;
+    let listener = listener.map_err(|source| Error::Listen { address: config.listen.clone(), source })?;
+    let (worker, feed) = feed::Follower::start(host, config, key).await;
+    tracing::info!(operator = worker.me.0, address = worker.config.address, "the worker has started");
+    let _gateway = worker.host.spawn(gateway::listen(worker.clone(), listener));
+    let _heartbeat = worker.host.spawn(worker.clone().keep_reporting(watcher));
+    worker.host.spawn(feed.follow()).await
+}

@@ -1,0 +1,166 @@
+//! Taking a published window's record from a peer, in place of computing it.
+//!
+//! A record proves itself, so any peer will do. A cheater can waste our time, by stalling or by sending rubbish,
+//! and is then passed over until every other peer has had its turn.
+
+use super::{
+    Post,
+    archive::{Announcement, intake_journal},
+};
+use crate::{Error, wire::Note};
+use bulkhead_primitives::{OperatorId, Window, codec};
+use bulkhead_protocol::record::{PIECE_BYTES, Piece, Record};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+use tokio::sync::mpsc;
+
+/// How long we wait for an answer before asking again.
+const RETRY: Duration = Duration::from_millis(500);
+/// A peer is passed over if its pieces take longer than this each, on average, times the laps so far.
+const PIECE_TIME: Duration = Duration::from_secs(2);
+const PIECES_AT_ONCE: usize = 4;
+/// That a record is longer than this we believe only of so many peers that one is honest.
+const UNCONFIRMED_PIECES_MAX: u32 = 256;
+
+/// Where the pieces of each record that we are fetching go.
+#[derive(Default)]
+pub struct Downloads(Mutex<BTreeMap<Window, mpsc::Sender<(OperatorId, Piece)>>>);
+
+impl Downloads {
+    pub fn deliver(&self, from: OperatorId, piece: Piece) {
+        if let Some(download) =
+            self.0.lock().get(&piece.shard.window).filter(|_| piece.bytes.len() <= PIECE_BYTES)
+        {
+            download.try_send((from, piece)).ok();
+        }
+    }
+}
+
+struct Download<'a> {
+    post: &'a Arc<Post>,
+    window: Window,
+    pieces: mpsc::Receiver<(OperatorId, Piece)>,
+    passed_over: BTreeSet<OperatorId>,
+    laps: u32,
+}
+
+/// Fetches and announces a window's record, however long that takes.
+pub async fn adopt(post: &Arc<Post>, window: Window) -> Record {
+    let mut download = Download::new(post, window, 1);
+    loop {
+        if let Some(record) = download.lap().await {
+            return record;
+        }
+    }
+}
+
+/// Fetches the records that the archive lacks and no live window will bring. One that nobody has for now does
+/// not hold up the others.
+pub async fn fill_gaps(post: Arc<Post>) -> Result<(), Error> {
+    let (host, mut laps) = (&post.worker.host, 1);
+    loop {
+        let mut is_stuck = true;
+        for window in post.archive.missing().await {
+            if post.mailbox(window).is_none()
+                && let Some(record) = Download::new(&post, window, laps).lap().await
+            {
+                let (unfinished, _) = host.open_journal(&intake_journal(record.shard())).await?;
+                post.archive.store(record).await?;
+                unfinished.destroy().await?;
+                is_stuck = false;
+            }
+        }
+        laps = if is_stuck { laps.saturating_add(1) } else { 1 };
+        host.sleep(RETRY).await;
+    }
+}
+
+impl<'a> Download<'a> {
+    fn new(post: &'a Arc<Post>, window: Window, laps: u32) -> Self {
+        let (sender, pieces) = mpsc::channel(4 * PIECES_AT_ONCE);
+        let mut downloads = post.downloads.0.lock();
+        downloads.retain(|_, download| !download.is_closed());
+        downloads.insert(window, sender);
+        Self { post, window, pieces, passed_over: BTreeSet::new(), laps }
+    }
+
+    /// Tries each peer that offers the record, once.
+    async fn lap(&mut self) -> Option<Record> {
+        while let Some((peer, first)) = self.choose().await {
+            let time = PIECE_TIME.saturating_mul(first.of.saturating_mul(self.laps));
+            if let Some(pieces) = self.post.worker.host.timeout(time, self.fetch(peer, first)).await
+                && let Some(record) = self.check(pieces).await
+            {
+                return Some(record);
+            }
+            tracing::info!(path = "record-refused", peer = peer.0, window = %self.window, "a peer's record was no good");
+            self.passed_over.insert(peer);
+        }
+        self.passed_over.clear();
+        self.laps = self.laps.saturating_add(1);
+        None
+    }
+
+    /// Asks everyone for the first piece, and picks the shortest record on offer.
+    async fn choose(&mut self) -> Option<(OperatorId, Piece)> {
+        let (worker, committee) = (&self.post.worker, self.post.worker.roster.committee());
+        for peer in committee.peers(worker.me).filter(|peer| !self.passed_over.contains(peer)) {
+            self.post.tell(peer, &Note::WantPiece(self.window, 0));
+        }
+        let mut offers = BTreeMap::new();
+        let gather = async {
+            while offers.len() < committee.witnesses()
+                && let Some((peer, piece)) = self.pieces.recv().await
+            {
+                if piece.number == 0 && piece.of > 0 && !self.passed_over.contains(&peer) {
+                    offers.insert(peer, piece);
+                }
+            }
+        };
+        worker.host.timeout(RETRY * self.laps.min(8), gather).await;
+        let is_confirmed = offers.len() >= committee.witnesses();
+        let shortest = offers.into_iter().min_by_key(|(_, piece)| piece.of);
+        shortest.filter(|(_, piece)| is_confirmed || piece.of <= UNCONFIRMED_PIECES_MAX)
+    }
+
+    async fn fetch(&mut self, peer: OperatorId, first: Piece) -> BTreeMap<u32, Bytes> {
+        let (post, window, count) = (self.post, self.window, first.of);
+        let mut pieces = BTreeMap::from([(0, first.bytes)]);
+        while pieces.len() < count as usize {
+            let mut wanted: Vec<u32> =
+                (0..count).filter(|number| !pieces.contains_key(number)).take(PIECES_AT_ONCE).collect();
+            wanted.iter().for_each(|&number| post.tell(peer, &Note::WantPiece(window, number)));
+            let receive = async {
+                while !wanted.is_empty()
+                    && let Some((from, piece)) = self.pieces.recv().await
+                {
+                    if from == peer && piece.number < count {
+                        wanted.retain(|&number| number != piece.number);
+                        pieces.insert(piece.number, piece.bytes);
+                    }
+                }
+            };
+            post.worker.host.timeout(2 * RETRY, receive).await;
+        }
+        pieces
+    }
+
+    async fn check(&self, pieces: BTreeMap<u32, Bytes>) -> Option<Record> {
+        let (post, shard) = (self.post.clone(), self.post.shard(self.window));
+        let check = move || {
+            let record: Record = codec::decode(&pieces.into_values().collect::<Vec<_>>().concat()).ok()?;
+            record.verify(&post.worker.view().ledger, &mut post.worker.host.rng()).ok()?;
+            (record.shard() == shard).then(|| (Announcement::of(&record, &post.program), record))
+        };
+        let (announcement, record) = self.post.worker.host.compute(check).await?;
+        tracing::info!(path = "record-adopted", %shard, "took a shard's record from a peer");
+        self.post.worker.counters.lock().shards_adopted += 1;
+        self.post.archive.announce(Arc::new(announcement));
+        Some(record)
+    }
+}

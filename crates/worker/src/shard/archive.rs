@@ -1,0 +1,369 @@
+//! Published windows: their results for those who watch, and their records for anyone.
+//!
+//! The latest results are in memory. Everything else is read from the record's journal when it is asked for, by
+//! one task that keeps only the record that it read last. So memory does not grow with the number of rounds, and
+//! whoever makes it read pays for that out of their own allowance.
+//!
+//! A record counts as stored once the window's intake journal is gone, which a crash cannot leave half done.
+
+use super::{
+    Post,
+    results::{Audience, Results},
+};
+use crate::{
+    Error,
+    gateway::{Account, Allowance, Room},
+    latest::Latest,
+    wire::Note,
+};
+use bulkhead_host::Host;
+use bulkhead_primitives::{DeploymentId, OperatorId, Party, Shard, Window, codec};
+use bulkhead_protocol::{
+    bidder::{Interest, Reply},
+    motion::Program,
+    receipt::{Basis, Receipt},
+    record::{PIECE_BYTES, Piece, Record},
+    results::Publication,
+    sheet::{Refusal, Sheet, SheetId},
+};
+use bytes::Bytes;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+use tokio::sync::{mpsc, oneshot};
+
+/// How many windows' results stay in memory.
+const RECENT_WINDOWS: usize = 3;
+/// How many tasks share the telling of watchers.
+const HANDS_MAX: usize = 8;
+const QUERIES_MAX: usize = 4096;
+/// How many different interests one party may have waiting on one window, and how long a list in each.
+const INTERESTS_MAX: usize = 4;
+const INTEREST_AUCTIONS_MAX: usize = 1 << 16;
+/// How long the record that was read last stays in memory unused.
+const CACHE_TIME: Duration = Duration::from_secs(20);
+
+pub fn intake_journal(shard: Shard) -> String {
+    format!("intake-{shard}")
+}
+
+fn record_journal(shard: Shard) -> String {
+    format!("record-{shard}")
+}
+
+/// The inverse of [`record_journal`].
+fn recorded_shard(journal: &str) -> Option<Shard> {
+    let [deployment, round, stage, index] = *journal.strip_prefix("record-d")?.split('-').collect::<Vec<_>>()
+    else {
+        return None;
+    };
+    let (round, stage) = (round.strip_prefix('r')?.parse().ok()?, stage.strip_prefix('s')?.parse().ok()?);
+    Some(Window { deployment: deployment.parse().ok()?, round, stage }.shard(index.parse().ok()?))
+}
+
+/// All that it takes to answer a watcher.
+pub struct Announcement {
+    pub publication: Publication,
+    pub results: Arc<Results>,
+    pub audience: Audience,
+}
+
+impl Announcement {
+    pub fn of(record: &Record, program: &Program) -> Self {
+        let results = Arc::new(Results::new(record.results.clone(), record.carry.clone()));
+        let audience = results.audience(&program.form, program.shards, record.sheets.iter());
+        Self { publication: record.publication.clone(), results, audience }
+    }
+
+    fn tell(&self, account: &Account, also: &Interest) {
+        let excerpt = self.results.excerpt(&self.publication, &self.audience, account.party, also);
+        account.tell(&Reply::Results(Box::new(excerpt)));
+    }
+}
+
+/// A question about a stored window.
+pub enum Query {
+    Watch(Arc<Account>, Interest),
+    Verdicts(Arc<Account>, Vec<SheetId>, #[expect(dead_code, reason = "held until answered")] Room),
+    MySheets(Arc<Account>),
+    Piece(Arc<Account>, u32),
+    PeerPiece(OperatorId, u32),
+    Announcement(oneshot::Sender<Arc<Announcement>>),
+}
+
+pub struct Archive {
+    host: Host,
+    index: u16,
+    shelves: Latest<Shelves>,
+    queries: mpsc::Sender<(Window, Query)>,
+}
+
+#[derive(Default)]
+struct Shelves {
+    recent: BTreeMap<Window, Arc<Announcement>>,
+    stored: BTreeSet<Window>,
+    /// Windows too old to be live, whose records have to come from a peer.
+    missing: BTreeSet<Window>,
+    watchers: BTreeMap<Window, BTreeMap<Party, Watcher>>,
+    /// For each stage, what it took the last time.
+    and_gates: BTreeMap<u8, u64>,
+}
+
+struct Watcher {
+    account: Arc<Account>,
+    interests: Vec<Interest>,
+}
+
+impl Archive {
+    pub async fn open(
+        host: &Host,
+        deployment: DeploymentId,
+        index: u16,
+    ) -> Result<(Self, mpsc::Receiver<(Window, Query)>), Error> {
+        let journals: BTreeSet<String> = host.journals().await?.into_iter().collect();
+        let stored = (journals.iter().filter_map(|journal| recorded_shard(journal)))
+            .filter(|shard| (shard.window.deployment, shard.index) == (deployment, index))
+            .filter(|shard| !journals.contains(&intake_journal(*shard)))
+            .map(|shard| shard.window);
+        let shelves = Latest::new(Shelves { stored: stored.collect(), ..Shelves::default() });
+        let (queries, receiver) = mpsc::channel(QUERIES_MAX);
+        Ok((Self { host: host.clone(), index, shelves, queries }, receiver))
+    }
+
+    pub fn is_stored(&self, window: Window) -> bool {
+        self.shelves.read(|shelves| shelves.stored.contains(&window))
+    }
+
+    /// Notes that a window's record should be here.
+    pub fn require(&self, window: Window) {
+        if !self.is_stored(window) {
+            self.shelves.update(|shelves| shelves.missing.insert(window));
+        }
+    }
+
+    /// Waits until there are any, and gives the latest first.
+    pub async fn missing(&self) -> Vec<Window> {
+        self.shelves.until(|shelves| !shelves.missing.is_empty()).await;
+        self.shelves.read(|shelves| shelves.missing.iter().rev().copied().collect())
+    }
+
+    pub async fn complete(&self) {
+        self.shelves.until(|shelves| shelves.missing.is_empty()).await;
+    }
+
+    pub async fn published(&self, window: Window) {
+        self.shelves
+            .until(|shelves| shelves.recent.contains_key(&window) || shelves.stored.contains(&window))
+            .await;
+    }
+
+    /// Waits for a window's results.
+    pub async fn announcement(&self, window: Window) -> Arc<Announcement> {
+        loop {
+            self.published(window).await;
+            if let Some(announcement) = self.shelves.read(|shelves| shelves.recent.get(&window).cloned()) {
+                return announcement;
+            }
+            let (answer, answered) = oneshot::channel();
+            if self.queries.send((window, Query::Announcement(answer))).await.is_err() {
+                return std::future::pending().await;
+            }
+            if let Ok(announcement) = answered.await {
+                return announcement;
+            }
+        }
+    }
+
+    pub fn usual_ands(&self, stage: u8) -> u64 {
+        self.shelves.read(|shelves| shelves.and_gates.get(&stage).copied().unwrap_or(0))
+    }
+
+    /// Dropped if the window is not stored, or if too much is being asked.
+    pub fn ask(&self, window: Window, query: Query) {
+        if self.is_stored(window) {
+            self.queries.try_send((window, query)).ok();
+        }
+    }
+
+    pub fn watch(&self, window: Window, account: Arc<Account>, also: Interest) {
+        let also = match also {
+            Interest::These(these) if these.len() > INTEREST_AUCTIONS_MAX => Interest::All,
+            also => also,
+        };
+        let waiting = self.shelves.update(|shelves| {
+            if shelves.recent.contains_key(&window) || shelves.stored.contains(&window) {
+                return Err(shelves.recent.get(&window).cloned());
+            }
+            let watchers = shelves.watchers.entry(window).or_default();
+            let new = || Watcher { account: account.clone(), interests: Vec::new() };
+            let Watcher { interests, .. } = watchers.entry(account.party).or_insert_with(new);
+            if !interests.contains(&also) {
+                interests.truncate(INTERESTS_MAX - 1);
+                interests.insert(0, also.clone());
+            }
+            Ok(())
+        });
+        match waiting {
+            Ok(()) => {}
+            Err(Some(announcement)) => announcement.tell(&account, &also),
+            Err(None) => self.ask(window, Query::Watch(account, also)),
+        }
+    }
+
+    /// Tells everyone who is watching, and from now on anyone who asks.
+    pub fn announce(&self, announcement: Arc<Announcement>) {
+        let cleared = &announcement.publication.cleared;
+        let watchers = self.shelves.update(|shelves| {
+            shelves.recent.insert(cleared.shard.window, announcement.clone());
+            if shelves.recent.len() > RECENT_WINDOWS {
+                shelves.recent.pop_first();
+            }
+            shelves.and_gates.insert(cleared.shard.window.stage, cleared.and_gates);
+            shelves.watchers.remove(&cleared.shard.window).unwrap_or_default()
+        });
+        let (watchers, hands) = (Arc::new(watchers), self.host.parallelism().min(HANDS_MAX));
+        for hand in 0..hands.min(watchers.len()) {
+            let (watchers, announcement) = (watchers.clone(), announcement.clone());
+            let tell = move || {
+                for Watcher { account, interests } in watchers.values().skip(hand).step_by(hands) {
+                    interests.iter().for_each(|also| announcement.tell(account, also));
+                }
+            };
+            self.host.compute(tell).detach();
+        }
+    }
+
+    /// The window's intake journal must exist until this returns.
+    pub async fn store(&self, record: Record) -> Result<(), Error> {
+        let (shard, name) = (record.shard(), record_journal(record.shard()));
+        self.host.destroy_journal(&name).await?;
+        let (mut journal, _) = self.host.open_journal(&name).await?;
+        let writing = self.host.spawn_heavy(async move {
+            let bytes = codec::encode(&record);
+            bytes.chunks(PIECE_BYTES).for_each(|piece| journal.append(bytes.slice_ref(piece)));
+            journal.sync().await
+        });
+        writing.await?;
+        tracing::debug!(%shard, "stored");
+        self.shelves.update(|shelves| {
+            shelves.missing.remove(&shard.window);
+            shelves.stored.insert(shard.window);
+        });
+        Ok(())
+    }
+}
+
+/// A record that has been read back.
+struct Volume {
+    shard: Shard,
+    pieces: Vec<Bytes>,
+    sheets: Vec<Sheet>,
+    ids: BTreeSet<SheetId>,
+    announcement: Arc<Announcement>,
+}
+
+impl Volume {
+    /// `None`, and the window is missing again, if its journal turns out to be damaged.
+    async fn read(post: &Arc<Post>, window: Window) -> Result<Option<Arc<Self>>, Error> {
+        let (Archive { host, index, shelves, .. }, post) = (&post.archive, post.clone());
+        let shard = window.shard(*index);
+        let (_, pieces) = host.open_journal(&record_journal(shard)).await?;
+        let decode = move || {
+            let record: Record = codec::decode(&pieces.concat()).ok()?;
+            let ids = record.sheets.iter().map(|sheet| sheet.id(post.worker.roster.genesis())).collect();
+            let announcement = Arc::new(Announcement::of(&record, &post.program));
+            Some(Arc::new(Self { shard, pieces, sheets: record.sheets, ids, announcement }))
+        };
+        let volume = host.compute(decode).await;
+        if volume.is_none() {
+            tracing::warn!(path = "record-damaged", %shard, "a stored record cannot be read");
+            shelves.update(|shelves| (shelves.stored.remove(&window), shelves.missing.insert(window)));
+        }
+        Ok(volume)
+    }
+
+    fn piece(&self, number: u32) -> Option<Piece> {
+        let bytes = self.pieces.get(number as usize)?.clone();
+        Some(Piece { shard: self.shard, number, of: self.pieces.len() as u32, bytes })
+    }
+
+    fn answer(&self, post: &Post, query: Query) {
+        match query {
+            Query::Watch(account, also) => self.announcement.tell(&account, &also),
+            Query::Verdicts(account, ids, _) => {
+                let (counted, late): (Vec<_>, Vec<_>) = ids.into_iter().partition(|id| self.ids.contains(id));
+                if !late.is_empty() {
+                    account.tell(&Reply::Refused { sheets: late, reason: Refusal::Late });
+                }
+                let (worker, counted) = (&post.worker, counted.into_iter().map(|id| ((), id)).collect());
+                for ((), receipt) in Receipt::issue(
+                    counted,
+                    self.shard,
+                    Basis::AgreedSet,
+                    (&worker.roster, worker.me, &worker.key),
+                ) {
+                    account.tell(&Reply::Receipt(Box::new(receipt)));
+                }
+            }
+            Query::MySheets(account) => {
+                account.charge(8 * self.sheets.len());
+                let own = self.sheets.iter().filter(|sheet| sheet.header.party == account.party);
+                account.tell(&Reply::MySheets { shard: self.shard, sheets: own.cloned().collect() });
+            }
+            Query::Piece(account, number) => {
+                self.piece(number).into_iter().for_each(|piece| account.tell(&Reply::Record(piece)))
+            }
+            Query::PeerPiece(peer, number) => {
+                self.piece(number).into_iter().for_each(|piece| post.tell(peer, &Note::Piece(piece)))
+            }
+            Query::Announcement(answer) => drop(answer.send(self.announcement.clone())),
+        }
+    }
+}
+
+/// Answers questions about stored windows, one after another.
+pub async fn answer(post: Arc<Post>, mut queries: mpsc::Receiver<(Window, Query)>) -> Result<(), Error> {
+    let (host, committee) = (&post.worker.host, post.worker.roster.committee());
+    let peers: Vec<_> = committee.operators().map(|_| Allowance::default()).collect();
+    let mut cached: Option<Arc<Volume>> = None;
+    loop {
+        let Some((window, query)) = host.timeout(CACHE_TIME, queries.recv()).await.flatten() else {
+            cached = None;
+            continue;
+        };
+        let payer = match &query {
+            Query::Watch(account, _)
+            | Query::Verdicts(account, ..)
+            | Query::MySheets(account)
+            | Query::Piece(account, _) => Some(&account.allowance),
+            Query::PeerPiece(peer, _) => peers.get(peer.index()),
+            Query::Announcement(_) => None,
+        };
+        if payer.is_some_and(|payer| !payer.debt(host.now()).is_zero()) || !post.archive.is_stored(window) {
+            continue;
+        }
+        let mut cost_bytes = if matches!(query, Query::PeerPiece(..)) { PIECE_BYTES / 4 } else { 0 };
+        if cached.take_if(|volume| volume.shard.window != window).is_some() || cached.is_none() {
+            cached = Volume::read(&post, window).await?;
+            cost_bytes += cached.iter().flat_map(|volume| &volume.pieces).map(Bytes::len).sum::<usize>();
+        }
+        payer.inspect(|payer| payer.charge(cost_bytes, host.now()));
+        if let Some(volume) = &cached {
+            volume.answer(&post, query);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_journals_name_says_which_shard_it_records() {
+        let shard = Window { deployment: 12, round: 345, stage: 6 }.shard(78);
+        assert_eq!(recorded_shard(&record_journal(shard)), Some(shard));
+        assert_eq!(recorded_shard(&intake_journal(shard)), None);
+    }
+}

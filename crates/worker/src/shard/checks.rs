@@ -1,0 +1,97 @@
+//! Checking sheets' signatures, in batches and away from the desk.
+//!
+//! Parties take turns to fill a batch, so one with a long queue delays only itself.
+
+use crate::gateway::Room;
+use bulkhead_host::{Host, Task};
+use bulkhead_primitives::Party;
+use bulkhead_protocol::sheet::{CheckedSheet, InspectedSheet, SheetId};
+use futures::{StreamExt, stream::FuturesUnordered};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
+
+/// About a millisecond of work, which is as much as a light task should do at once.
+const BATCH_SHEETS: usize = 64;
+const BATCHES_AT_ONCE: usize = 3;
+
+pub struct Checks {
+    host: Host,
+    queues: BTreeMap<Party, VecDeque<(InspectedSheet, Arc<Room>)>>,
+    /// The parties that have a queue, in the order of their turns.
+    turns: VecDeque<Party>,
+    running: FuturesUnordered<Task<Checked>>,
+}
+
+#[derive(Default)]
+pub struct Checked {
+    pub good: Vec<CheckedSheet>,
+    pub forged: BTreeMap<Party, Vec<SheetId>>,
+}
+
+impl Checks {
+    pub fn new(host: Host) -> Self {
+        Self { host, queues: BTreeMap::new(), turns: VecDeque::new(), running: FuturesUnordered::new() }
+    }
+
+    /// The room is given back once the last of the sheets is in a batch.
+    pub fn queue(&mut self, party: Party, sheets: Vec<InspectedSheet>, room: Room) {
+        if sheets.is_empty() {
+            return;
+        }
+        let (queue, room) = (self.queues.entry(party).or_default(), Arc::new(room));
+        if queue.is_empty() {
+            self.turns.push_back(party);
+        }
+        queue.extend(sheets.into_iter().map(|sheet| (sheet, room.clone())));
+    }
+
+    /// Starts as many batches as there is room for. A second one starts only if it would be full.
+    pub fn start(&mut self) {
+        while !self.turns.is_empty() && self.running.len() < BATCHES_AT_ONCE {
+            if !self.running.is_empty()
+                && self.queues.values().map(VecDeque::len).sum::<usize>() < BATCH_SHEETS
+            {
+                return;
+            }
+            let batch: Vec<_> = std::iter::from_fn(|| self.take_turn()).take(BATCH_SHEETS).collect();
+            let host = self.host.clone();
+            self.running.push(self.host.spawn(async move { check(batch, &host) }));
+        }
+    }
+
+    fn take_turn(&mut self) -> Option<InspectedSheet> {
+        let party = self.turns.pop_front()?;
+        let queue = self.queues.get_mut(&party)?;
+        let (sheet, _room) = queue.pop_front()?;
+        if queue.is_empty() {
+            self.queues.remove(&party);
+        } else {
+            self.turns.push_back(party);
+        }
+        Some(sheet)
+    }
+
+    /// The next batch to finish. A forger's queue is dropped, so that it spoils no more batches for now.
+    pub async fn next(&mut self) -> Checked {
+        let Some(checked) = self.running.next().await else { return std::future::pending().await };
+        for forger in checked.forged.keys() {
+            self.queues.remove(forger);
+            self.turns.retain(|party| party != forger);
+        }
+        checked
+    }
+}
+
+fn check(batch: Vec<InspectedSheet>, host: &Host) -> Checked {
+    let names: Vec<_> = batch.iter().map(|sheet| (sheet.party(), sheet.id())).collect();
+    let mut checked = Checked::default();
+    for (verdict, (party, id)) in InspectedSheet::verify_all(batch, &mut host.rng()).into_iter().zip(names) {
+        match verdict {
+            Ok(sheet) => checked.good.push(sheet),
+            Err(_) => checked.forged.entry(party).or_default().push(id),
+        }
+    }
+    checked
+}

@@ -1,0 +1,251 @@
+//! From sheets to results: the table, the triples, and the engine over the joint computation.
+//!
+//! No share is sent before the desk hands over an [`AgreedSet`], which only the log can bring about.
+
+use super::{
+    Post,
+    desk::Handover,
+    pool,
+    results::Results,
+    table::{Lot, Table},
+    window::Live,
+};
+use crate::worker::Worker;
+use bulkhead_engine::{Auction, Engine};
+use bulkhead_host::Mesh;
+use bulkhead_intake::AgreedSet;
+use bulkhead_joint::{Computation, Sink, Stream};
+use bulkhead_primitives::{Digest, OperatorId, Outcome, Party, Window, codec};
+use bulkhead_protocol::{
+    ledger::Stand,
+    record::Carry,
+    results::{AuctionResult, Cleared},
+    seal::agreed_set_digest,
+};
+use bulkhead_sharing::{CarryPads, Evidence, PadBook};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use std::{future::pending, sync::Arc};
+use tokio::sync::mpsc;
+
+pub struct Computed {
+    pub agreed: Arc<AgreedSet>,
+    pub results: Arc<Results>,
+    pub cleared: Cleared,
+}
+
+struct Outlet {
+    mesh: Mesh,
+    worker: Arc<Worker>,
+}
+
+impl Sink for Outlet {
+    fn send(&self, to: OperatorId, frame: Bytes) {
+        self.mesh.send(to, frame);
+    }
+
+    fn accuse(&self, evidence: Evidence) {
+        self.worker.accuse(evidence);
+    }
+}
+
+/// Never returns if the shard cannot be computed here, so that its results are adopted if others can.
+pub async fn clear(live: &Live, from_desk: mpsc::UnboundedReceiver<Handover>) -> Computed {
+    let (post, worker) = (&live.post, &live.post.worker);
+    let seeds = worker.view.find(|view| view.seeds_of(live.window)).await;
+    let pads = Arc::new(PadBook::new(seeds.clone(), post.deployment));
+    let computation = live.mailbox.computation.get_or_init(|| {
+        let config = bulkhead_joint::Config {
+            host: worker.host.clone(),
+            roster: worker.roster.clone(),
+            key: worker.key.clone(),
+            seeds,
+            shard: post.shard(live.window),
+            shape: post.program.shape,
+            prefix: codec::encode(&live.window),
+        };
+        Computation::start(config, Outlet { mesh: post.joint.clone(), worker: worker.clone() })
+    });
+
+    let bids = Arc::new(Mutex::new(Vec::new()));
+    let table = Table::new(&post.program.form.inputs, post.program.shards, pads.clone());
+    let filling = worker.host.spawn_heavy(fill_table(live.clone(), table, from_desk, bids.clone()));
+    let support = async {
+        futures::join!(shun_the_named(worker, computation), pool::fill(live, computation, &bids));
+        pending().await
+    };
+    let main = async {
+        let (table, agreed) = filling.await;
+        evaluate(live, computation, table, Arc::new(agreed), pads).await
+    };
+    tokio::select! {
+        biased;
+        never = support => never,
+        computed = main => computed,
+    }
+}
+
+async fn shun_the_named(worker: &Worker, computation: &Computation) {
+    loop {
+        let named = worker.view().ledger.named().clone();
+        named.iter().for_each(|&operator| computation.name(operator));
+        worker.view.until(|view| *view.ledger.named() != named).await;
+    }
+}
+
+async fn fill_table(
+    live: Live,
+    mut table: Table,
+    mut from_desk: mpsc::UnboundedReceiver<Handover>,
+    bids: Arc<Mutex<Vec<usize>>>,
+) -> (Table, AgreedSet) {
+    let mut closed = false;
+    loop {
+        // From the close until the agreement we put the table in order, but drop that the moment there is news.
+        let mut untidy = closed.then_some(0);
+        while let Some(from) = untidy.filter(|_| from_desk.is_empty()) {
+            untidy = table.tidy(from);
+        }
+        tokio::select! {
+            biased;
+            Some(handover) = from_desk.recv() => match handover {
+                Handover::Sheets(sheets) => {
+                    sheets.into_iter().for_each(|sheet| table.add(sheet));
+                    *bids.lock() = table.bids().to_vec();
+                }
+                Handover::Agreed(agreed) => return (table, agreed),
+            },
+            () = live.mailbox.progress.until(|progress| progress.closed && !closed) => closed = true,
+        }
+    }
+}
+
+async fn evaluate(
+    live: &Live,
+    computation: &Computation,
+    table: Table,
+    agreed: Arc<AgreedSet>,
+    pads: Arc<PadBook>,
+) -> Computed {
+    let (post, worker, shard) = (&live.post, &live.post.worker, agreed.shard);
+    let Some(mut auctions) = listed(post, live.window) else { return pending().await };
+    let carry_pads = inherit(post, live.window, &mut auctions).await;
+    let agreed_set = agreed_set_digest(&agreed.seals);
+    let inputs = Digest::of("inputs", &(post.program.hash, agreed_set));
+    let Some(streams) = computation.evaluate(inputs, pads, carry_pads) else { return pending().await };
+
+    let lots = table.deal(auctions, agreed.sheets.iter().map(|(place, _)| *place), streams.len());
+    let start =
+        |(stream, lots)| worker.host.spawn_heavy(run_stream(post.engine.clone(), live.window, stream, lots));
+    let mut whole = Part::default();
+    for task in streams.into_iter().zip(lots).map(start).collect::<Vec<_>>() {
+        match task.await {
+            Ok(part) => whole.append(part),
+            Err(error) => {
+                tracing::error!(%shard, %error, "cannot clear a shard");
+                return pending().await;
+            }
+        }
+    }
+
+    let Part { results, leaves, carry, bids, and_gates } = whole;
+    let results = Arc::new(Results::with_leaves(results, leaves, Carry(carry)));
+    let cleared =
+        Cleared { shard, agreed_set, results: results.root(), carry: results.carry.digest(), and_gates };
+    tracing::debug!(%shard, bids, and_gates, "computed");
+    let mut counters = worker.counters.lock();
+    counters.shards_computed += 1;
+    counters.bids_cleared += bids;
+    counters.and_gates += and_gates;
+    Computed { agreed, results, cleared }
+}
+
+/// The shard's auctions; `None` if we are so late that the ledger has forgotten them.
+fn listed(post: &Post, window: Window) -> Option<Vec<Auction>> {
+    let view = post.worker.view();
+    let numbers = (u32::from(post.index)..).step_by(post.program.shards.into());
+    let auction = |(number, parameters): (_, &Vec<u64>)| Auction {
+        number,
+        parameters: parameters.clone(),
+        ..Auction::default()
+    };
+    (view.deployment(post.deployment).stand(window) == Stand::Agreed)
+        .then(|| numbers.zip(post.listing(&view, window.round)).map(auction).collect())
+}
+
+/// Gives each auction what the previous window left for it, and returns the pads that open it.
+async fn inherit(post: &Post, window: Window, auctions: &mut [Auction]) -> Option<CarryPads> {
+    let inherits = window.stage > 0 || !post.engine.program().state.is_empty();
+    let previous = post.previous(window).filter(|_| inherits)?;
+    let announcement = post.archive.announcement(previous).await;
+    for (auction, carry) in auctions.iter_mut().zip(&announcement.results.carry.0) {
+        auction.carry = carry.to_vec();
+    }
+    Some(post.worker.view.find(|view| view.seeds_of(previous)).await.carry_pads(previous))
+}
+
+/// What some of a shard's auctions came to.
+#[derive(Default)]
+struct Part {
+    results: Vec<AuctionResult>,
+    leaves: Vec<Digest>,
+    carry: Vec<Bytes>,
+    bids: u64,
+    and_gates: u64,
+}
+
+impl Part {
+    fn append(&mut self, next: Self) {
+        self.results.extend(next.results);
+        self.leaves.extend(next.leaves);
+        self.carry.extend(next.carry);
+        self.bids += next.bids;
+        self.and_gates += next.and_gates;
+    }
+}
+
+async fn run_stream(
+    engine: Engine,
+    window: Window,
+    mut stream: Stream,
+    lots: Vec<Lot>,
+) -> Result<Part, bulkhead_engine::Error> {
+    let mut part = Part::default();
+    for lot in lots {
+        let batch = lot.into_batch(window);
+        tracing::trace!(%window, auctions = batch.auctions.len(), "formed a batch");
+        let outcomes = engine.clear(&batch, &mut stream).await?;
+        part.bids += batch.inputs.iter().map(|bids| bids.senders.len() as u64).sum::<u64>();
+        for (auction, cleared) in batch.auctions.into_iter().zip(outcomes) {
+            let named = named(&engine, auction.equivocators, &cleared.outcome);
+            let result = AuctionResult {
+                auction: auction.number,
+                parameters: auction.parameters,
+                outcome: cleared.outcome,
+                named,
+            };
+            part.leaves.push(result.digest());
+            part.results.push(result);
+            part.carry.push(cleared.carry.into());
+        }
+    }
+    part.and_gates = stream.and_gates();
+    Ok(part)
+}
+
+/// The equivocators, and those whose commitments did not open.
+fn named(engine: &Engine, mut named: Vec<Party>, outcome: &Outcome) -> Vec<Party> {
+    if let Outcome::Result { public, .. } = outcome {
+        named.extend(
+            engine
+                .openings(public)
+                .iter()
+                .flatten()
+                .filter(|opening| !opening.honest)
+                .map(|opening| opening.sender),
+        );
+        named.sort_unstable();
+        named.dedup();
+    }
+    named
+}

@@ -1,0 +1,231 @@
+//! Driving one window's [`Intake`]: its journal, its timer, its mail and its effects.
+//!
+//! The desk waits for nothing but its next event. Signatures are checked elsewhere, and while one group commit
+//! is being synced the next one fills, so the groups grow with the load.
+
+use super::{checks::Checks, window::Live};
+use crate::{
+    Error,
+    gateway::{Account, Room},
+    view::View,
+    wire::Note,
+};
+use bulkhead_host::{DiskError, Journal, Rng};
+use bulkhead_intake::{AgreedSet, Commit, Desk, Effect, Intake, Message, Start, TICK};
+use bulkhead_primitives::{OperatorId, Party};
+use bulkhead_protocol::{
+    bidder::Reply,
+    feed::Report,
+    ledger::Entry,
+    sheet::{CheckedSheet, InspectedSheet, Refusal, Sheet, SheetId},
+};
+use bytes::Bytes;
+use futures::{FutureExt, future::BoxFuture};
+use std::{collections::BTreeMap, sync::Arc};
+use tokio::sync::mpsc;
+
+/// How much mail is read before its effects are carried out.
+const MAIL_AT_ONCE: usize = 64;
+
+pub enum Mail {
+    Sheets(Arc<Account>, Vec<InspectedSheet>, Room),
+    MySheets(Arc<Account>),
+    Peer(OperatorId, Message),
+    Close,
+    /// The window's record is stored, so its journal can go.
+    Finish,
+}
+
+/// What the desk passes on for clearing.
+pub enum Handover {
+    /// The next sheets that we hold, whether or not they will count.
+    Sheets(Vec<CheckedSheet>),
+    Agreed(AgreedSet),
+}
+
+enum Pen {
+    Idle(Journal),
+    Syncing(BoxFuture<'static, Result<(Journal, Commit), DiskError>>),
+}
+
+struct Clerk {
+    live: Live,
+    intake: Intake,
+    view: Arc<View>,
+    random: Rng,
+    checks: Checks,
+    /// Everyone who may be owed a reply.
+    accounts: BTreeMap<Party, Arc<Account>>,
+    to_table: mpsc::UnboundedSender<Handover>,
+    handed_over: usize,
+    closed: bool,
+    finished: bool,
+}
+
+pub async fn run(
+    live: Live,
+    desk: Desk,
+    start: Start,
+    (journal, records): (Journal, Vec<Bytes>),
+    mut mail: mpsc::Receiver<Mail>,
+    to_table: mpsc::UnboundedSender<Handover>,
+) -> Result<(), Error> {
+    let worker = live.post.worker.clone();
+    let mut clerk = Clerk::open(live, desk, start, records, to_table).await?;
+    let (mut pen, mut tick) = (Pen::Idle(journal), worker.host.sleep(TICK));
+    loop {
+        pen = match pen {
+            Pen::Idle(journal) if clerk.finished => return Ok(journal.destroy().await?),
+            Pen::Idle(journal) => clerk.commit(journal),
+            syncing => syncing,
+        };
+        clerk.carry_out();
+        let synced = async {
+            match &mut pen {
+                Pen::Syncing(syncing) => syncing.await,
+                Pen::Idle(_) => std::future::pending().await,
+            }
+        };
+        tokio::select! {
+            biased;
+            _ = worker.view_after(&clerk.view) => clerk.look_at_ledger(),
+            synced = synced => {
+                let (journal, commit) = synced?;
+                pen = Pen::Idle(journal);
+                clerk.intake.committed(commit, &clerk.view.ledger);
+            }
+            () = &mut tick => {
+                tick = worker.host.sleep(TICK);
+                clerk.intake.tick(&clerk.view.ledger);
+                clerk.hand_over_sheets();
+            }
+            checked = clerk.checks.next() => clerk.accept(checked.good, checked.forged),
+            Some(first) = mail.recv() => {
+                let more = std::iter::from_fn(|| mail.try_recv().ok()).take(MAIL_AT_ONCE);
+                let letters: Vec<_> = std::iter::once(first).chain(more).collect();
+                // A sheet may have been inspected against a later ledger than ours.
+                clerk.look_at_ledger();
+                letters.into_iter().for_each(|letter| clerk.read(letter));
+            }
+        }
+    }
+}
+
+impl Clerk {
+    async fn open(
+        live: Live,
+        desk: Desk,
+        start: Start,
+        records: Vec<Bytes>,
+        to_table: mpsc::UnboundedSender<Handover>,
+    ) -> Result<Self, DiskError> {
+        let (host, view) = (live.post.worker.host.clone(), live.post.worker.view());
+        let (journal, known) = (super::archive::intake_journal(desk.shard), view.clone());
+        let intake = host.compute(move || Intake::open(desk, start, &records, &known.ledger)).await;
+        Ok(Self {
+            live,
+            intake: intake.map_err(|error| DiskError { journal, reason: error.to_string() })?,
+            view,
+            random: host.rng(),
+            checks: Checks::new(host),
+            accounts: BTreeMap::new(),
+            to_table,
+            handed_over: 0,
+            closed: false,
+            finished: false,
+        })
+    }
+
+    fn look_at_ledger(&mut self) {
+        let before = std::mem::replace(&mut self.view, self.live.post.worker.view());
+        if before.ledger.height() != self.view.ledger.height() {
+            self.intake.ledger_changed(&self.view.ledger);
+        }
+    }
+
+    fn read(&mut self, mail: Mail) {
+        let ledger = &self.view.ledger;
+        match mail {
+            Mail::Sheets(account, sheets, room) => {
+                self.checks.queue(account.party, self.intake.offer(sheets, ledger), room);
+                self.accounts.entry(account.party).or_insert(account);
+            }
+            Mail::MySheets(account) if !self.intake.is_recovering() => {
+                account.charge(8 * self.intake.sheets().len());
+                let own = self.intake.sheets().iter().filter(|sheet| sheet.header.party == account.party);
+                let shard = self.live.post.shard(self.live.window);
+                account
+                    .tell(&Reply::MySheets { shard, sheets: own.map(|sheet| Sheet::clone(sheet)).collect() });
+            }
+            Mail::MySheets(_) => {}
+            Mail::Peer(from, message) => self.intake.receive(from, message, ledger, &mut self.random),
+            Mail::Close => self.intake.close(ledger),
+            Mail::Finish => self.finished = true,
+        }
+    }
+
+    fn accept(&mut self, good: Vec<CheckedSheet>, forged: BTreeMap<Party, Vec<SheetId>>) {
+        self.live.post.worker.counters.lock().sheets_taken += good.len() as u64;
+        self.intake.accept(good, &self.view.ledger);
+        for (party, sheets) in forged {
+            self.tell(party, &Reply::Refused { sheets, reason: Refusal::BadSignature });
+        }
+    }
+
+    /// Starts the next group commit that has anything to write.
+    fn commit(&mut self, mut journal: Journal) -> Pen {
+        while let Some(commit) = self.intake.commit() {
+            if !commit.records().is_empty() {
+                commit.records().iter().for_each(|record| journal.append(record.clone()));
+                return Pen::Syncing(async move { journal.sync().await.map(|()| (journal, commit)) }.boxed());
+            }
+            self.intake.committed(commit, &self.view.ledger);
+        }
+        Pen::Idle(journal)
+    }
+
+    fn carry_out(&mut self) {
+        self.checks.start();
+        let Live { post, window, mailbox } = self.live.clone();
+        if self.intake.is_closed() {
+            self.hand_over_sheets();
+            if !std::mem::replace(&mut self.closed, true) {
+                tracing::debug!(shard = %post.shard(window), sheets = self.handed_over, "closed");
+                mailbox.progress.update(|progress| progress.closed = true);
+            }
+        }
+        for effect in self.intake.effects() {
+            match effect {
+                Effect::ToPeer(peer, message) => post.tell(peer, &Note::Intake(window, message)),
+                Effect::ToBidder(party, reply) => self.tell(party, &reply),
+                Effect::ToLog(seal) => {
+                    tracing::debug!(shard = %post.shard(window), "our seal is held");
+                    post.worker.report(&Report::Submit(Entry::Seal(seal)));
+                }
+                Effect::Recovered => mailbox.progress.update(|progress| progress.recovered = true),
+                Effect::Agreed(agreed) => {
+                    tracing::debug!(shard = %agreed.shard, sheets = agreed.sheets.len(), "agreed");
+                    self.hand_over_sheets();
+                    self.to_table.send(Handover::Agreed(agreed)).ok();
+                }
+            }
+        }
+    }
+
+    fn hand_over_sheets(&mut self) {
+        let new = &self.intake.sheets()[self.handed_over..];
+        if !new.is_empty() {
+            self.handed_over += new.len();
+            self.to_table.send(Handover::Sheets(new.to_vec())).ok();
+        }
+    }
+
+    fn tell(&self, party: Party, reply: &Reply) {
+        if let Reply::Refused { sheets, .. } = reply {
+            self.live.post.worker.counters.lock().sheets_refused += sheets.len() as u64;
+        }
+        if let Some(account) = self.accounts.get(&party) {
+            account.tell(reply);
+        }
+    }
+}

@@ -1,0 +1,314 @@
+//! Serving one shard of every window of a deployment, with one counterpart at each other operator.
+//!
+//! A [`Post`] is where that shard's messages arrive. Once the log has ordered this process's life in the shard
+//! (`life`), each window that opens gets a task of its own (`window`), which sees it through to the `archive`.
+
+mod adoption;
+mod archive;
+mod checks;
+mod clearing;
+mod desk;
+mod life;
+mod pool;
+mod results;
+mod table;
+mod window;
+
+use crate::{
+    Error,
+    gateway::{Account, Room},
+    latest::Latest,
+    view::View,
+    wire::{COUNTERPART_LIMITS, Greeting, JOINT_LIMITS, Note, split_window},
+    worker::Worker,
+};
+use archive::{Archive, Query};
+use bulkhead_engine::Engine;
+use bulkhead_host::{Event, Inbox, Mesh, Tasks};
+use bulkhead_intake::Start;
+use bulkhead_primitives::{DeploymentId, OperatorId, Shard, Window, codec};
+use bulkhead_protocol::{
+    bidder::Request,
+    incarnation::Scope,
+    ledger::Stand,
+    motion::Program,
+    results::Publication,
+    sheet::{Refusal, Sheet},
+};
+use desk::Mail;
+use life::Mark;
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
+use window::Mailbox;
+
+/// How long a process that another has displaced waits before it takes the shard back, if it is still ours.
+const DISPLACED_PAUSE: Duration = Duration::from_secs(3);
+
+pub struct Post {
+    pub deployment: DeploymentId,
+    pub index: u16,
+    pub counterparts: Mesh,
+    pub joint: Mesh,
+    worker: Arc<Worker>,
+    program: Program,
+    engine: Engine,
+    /// The windows that are open, or agreed and not yet in the archive.
+    live: Latest<BTreeMap<Window, Arc<Mailbox>>>,
+    archive: Archive,
+    downloads: adoption::Downloads,
+    serving: AtomicBool,
+}
+
+/// Serves a shard until the task is dropped.
+pub async fn serve(
+    worker: Arc<Worker>,
+    deployment: DeploymentId,
+    index: u16,
+    mut fresh: bool,
+) -> Result<(), Error> {
+    let program = worker.view.find(|view| Some(view.ledger.deployment(deployment)?.program.clone())).await;
+    let source = program.clone();
+    let engine = match worker.host.compute(move || bulkhead_deployment::load(&source)).await {
+        Ok(engine) => engine,
+        Err(error) => {
+            tracing::error!(program = program.name, %error, "refusing to run a program");
+            return Ok(());
+        }
+    };
+    loop {
+        let (post, _tasks) = Post::open(&worker, deployment, index, &program, &engine).await?;
+        post.live_once(std::mem::take(&mut fresh)).await?;
+        tracing::warn!(path = "displaced", deployment, index, "another process has taken over a shard");
+        drop((post, _tasks));
+        worker.host.sleep(DISPLACED_PAUSE).await;
+    }
+}
+
+impl Post {
+    async fn open(
+        worker: &Arc<Worker>,
+        deployment: DeploymentId,
+        index: u16,
+        program: &Program,
+        engine: &Engine,
+    ) -> Result<(Arc<Self>, Tasks), Error> {
+        let mesh = |limits, greeting: Greeting| {
+            Mesh::new(&worker.host, &worker.key, limits, Some(codec::encode(&greeting)))
+        };
+        let (counterparts, notes) = mesh(COUNTERPART_LIMITS, Greeting::Counterpart { deployment, index });
+        let (joint, frames) = mesh(JOINT_LIMITS, Greeting::Joint { deployment, index });
+        let (archive, queries) = Archive::open(&worker.host, deployment, index).await?;
+        let post = Arc::new(Self {
+            deployment,
+            index,
+            counterparts,
+            joint,
+            worker: worker.clone(),
+            program: program.clone(),
+            engine: engine.clone(),
+            live: Latest::default(),
+            archive,
+            downloads: Default::default(),
+            serving: AtomicBool::new(false),
+        });
+        worker.posts.lock().insert((deployment, index), Arc::downgrade(&post));
+
+        let mut tasks = Tasks::default();
+        tasks.keep(worker.host.spawn(post.clone().follow_routes()));
+        tasks.keep(worker.host.spawn(post.clone().sort_notes(notes)));
+        tasks.keep(worker.host.spawn(post.clone().sort_frames(frames)));
+        tasks.keep(worker.spawn_vital(archive::answer(post.clone(), queries)));
+        tasks.keep(worker.spawn_vital(adoption::fill_gaps(post.clone())));
+        Ok((post, tasks))
+    }
+
+    /// Opens window after window, until the log shows a later life of ours.
+    async fn live_once(self: &Arc<Self>, fresh: bool) -> Result<(), Error> {
+        let (worker, scope) = (&self.worker, Scope::Shard { deployment: self.deployment, index: self.index });
+        let (mark, life) = life::begin(worker, self.deployment, self.index, fresh).await?;
+        let mut view = worker.view();
+        let first_fresh_round =
+            if life == 0 { 0 } else { view.deployment(self.deployment).first_future_round() };
+        let earlier = match mark.is_whole() {
+            true => Start::Restarted { grace: worker.config.grace },
+            false => Start::Rebuilding,
+        };
+
+        let (mut next, mut mark, mut tasks) = (Window::first(self.deployment), Some(mark), Tasks::default());
+        while view.ledger.life(scope, worker.me) == life {
+            while let stand @ (Stand::Forgotten | Stand::Agreed | Stand::Open) =
+                view.deployment(self.deployment).stand(next)
+            {
+                if stand == Stand::Forgotten {
+                    self.archive.require(next);
+                } else if !self.archive.is_stored(next) {
+                    let start = if next.round < first_fresh_round { earlier } else { Start::Fresh };
+                    tasks.keep(window::open(self, next, life, start));
+                }
+                next = next.next(self.program.form.stages);
+            }
+            if let Some(mark) = mark.take() {
+                tasks.keep(worker.spawn_vital(self.clone().rejoin(mark)));
+            }
+            view = worker.view_after(&view).await;
+        }
+        Ok(())
+    }
+
+    /// Waits until we again have all that earlier lives answered for.
+    async fn rejoin(self: Arc<Self>, mark: Mark) -> Result<(), Error> {
+        for mailbox in self.mailboxes() {
+            mailbox.progress.until(|progress| progress.recovered).await;
+        }
+        mark.set_whole().await?;
+        self.archive.complete().await;
+        tracing::info!(deployment = self.deployment, index = self.index, "serving a shard");
+        self.serving.store(true, Ordering::Relaxed);
+        self.worker.report_serving();
+        Ok(())
+    }
+
+    async fn follow_routes(self: Arc<Self>) {
+        let (worker, mut view) = (&self.worker, self.worker.view());
+        loop {
+            for peer in worker.roster.committee().peers(worker.me) {
+                if let Some((address, key)) =
+                    view.route(peer, self.deployment, self.index).zip(worker.roster.key(peer))
+                {
+                    self.counterparts.route(peer, address, key);
+                    self.joint.route(peer, address, key);
+                }
+            }
+            view = worker.view_after(&view).await;
+        }
+    }
+
+    async fn sort_notes(self: Arc<Self>, mut inbox: Inbox) {
+        loop {
+            let (from, Event::Frame(frame)) = inbox.recv().await else { continue };
+            match codec::decode(&frame) {
+                Ok(Note::Intake(window, message)) => {
+                    if let Some(mailbox) = self.mailbox(window) {
+                        mailbox.desk.send(Mail::Peer(from, message)).await.ok();
+                    }
+                }
+                Ok(Note::Vote(vote)) => {
+                    if let Some(mailbox) =
+                        self.mailbox(vote.statement.shard.window).filter(|_| vote.signer == from)
+                    {
+                        mailbox.votes.update(|votes| votes.push_from(vote));
+                    }
+                }
+                Ok(Note::WantPiece(window, number)) => {
+                    self.archive.ask(window, Query::PeerPiece(from, number))
+                }
+                Ok(Note::Piece(piece)) => self.downloads.deliver(from, piece),
+                Err(codec::Malformed) => {}
+            }
+        }
+    }
+
+    async fn sort_frames(self: Arc<Self>, mut inbox: Inbox) {
+        loop {
+            if let (from, Event::Frame(frame)) = inbox.recv().await
+                && let Some((window, frame)) = split_window(&frame)
+                && let Some(mailbox) = self.mailbox(window)
+                && let Some(computation) = mailbox.computation.get()
+            {
+                computation.deliver(from, frame);
+            }
+        }
+    }
+
+    /// Takes sheets of one window from their own party.
+    pub async fn submit(&self, account: &Arc<Account>, window: Window, sheets: Vec<Sheet>, room: Room) {
+        let worker = &self.worker;
+        if self.archive.is_stored(window) {
+            let ids = sheets.iter().map(|sheet| sheet.id(worker.roster.genesis())).collect();
+            return self.archive.ask(window, Query::Verdicts(account.clone(), ids, room));
+        }
+        let Some(mailbox) = self.mailbox(window) else {
+            return worker.refuse(account, &sheets, Refusal::NotReady);
+        };
+        let (view, mut inspected, mut refused) = (worker.view(), Vec::new(), BTreeMap::<_, Vec<_>>::new());
+        for sheet in sheets {
+            match sheet.clone().inspect(&view.ledger) {
+                Ok(sheet) => inspected.push(sheet),
+                // Its verdict will come from the archive.
+                Err(Refusal::Forgotten) => refused.entry(Refusal::NotReady).or_default().push(sheet),
+                Err(reason) => refused.entry(reason).or_default().push(sheet),
+            }
+        }
+        refused.into_iter().for_each(|(reason, sheets)| worker.refuse(account, &sheets, reason));
+        mailbox.desk.send(Mail::Sheets(account.clone(), inspected, room)).await.ok();
+    }
+
+    /// Takes any other request about this shard.
+    pub fn ask(&self, account: &Arc<Account>, request: Request) {
+        let account = account.clone();
+        match request {
+            Request::Watch { shard, also } => {
+                let horizon = self.worker.view().deployment(self.deployment).first_future_round();
+                if shard.window.round <= horizon && shard.window.stage < self.program.form.stages {
+                    self.archive.watch(shard.window, account, also);
+                }
+            }
+            Request::Record { shard, piece } => self.archive.ask(shard.window, Query::Piece(account, piece)),
+            Request::MySheets { shard } => match self.mailbox(shard.window) {
+                Some(mailbox) => drop(mailbox.desk.try_send(Mail::MySheets(account))),
+                None => self.archive.ask(shard.window, Query::MySheets(account)),
+            },
+            _ => {}
+        }
+    }
+
+    pub fn take_publication(&self, publication: Publication) {
+        if let Some(mailbox) = self.mailbox(publication.cleared.shard.window) {
+            mailbox.publication.update(|known| *known = Some(publication));
+        }
+    }
+
+    pub fn is_serving(&self) -> bool {
+        self.serving.load(Ordering::Relaxed)
+    }
+
+    pub fn triples_ready(&self) -> u64 {
+        self.mailboxes().iter().filter_map(|mailbox| Some(mailbox.computation.get()?.ready_ands())).sum()
+    }
+
+    fn mailbox(&self, window: Window) -> Option<Arc<Mailbox>> {
+        self.live.read(|live| live.get(&window).cloned())
+    }
+
+    fn mailboxes(&self) -> Vec<Arc<Mailbox>> {
+        self.live.read(|live| live.values().cloned().collect())
+    }
+
+    fn shard(&self, window: Window) -> Shard {
+        window.shard(self.index)
+    }
+
+    fn previous(&self, window: Window) -> Option<Window> {
+        window.previous(self.program.form.stages)
+    }
+
+    /// The parameters of this shard's auctions, as far as they are listed.
+    fn listing<'a>(
+        &self,
+        view: &'a View,
+        round: u64,
+    ) -> impl ExactSizeIterator<Item = &'a Vec<u64>> + use<'a> {
+        let all = view.deployment(self.deployment).auctions(round).iter();
+        all.skip(self.index.into()).step_by(self.program.shards.into())
+    }
+
+    fn tell(&self, peer: OperatorId, note: &Note) {
+        self.counterparts.send(peer, codec::encode(note));
+    }
+}

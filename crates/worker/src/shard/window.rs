@@ -1,0 +1,235 @@
+//! One shard of one window, from its opening to the archive.
+//!
+//! The `desk` takes sheets until the close and ends with the agreed set. `clearing` turns that into results,
+//! five votes certify them, and the control nodes publish the window. A worker that has not got the results by
+//! then takes the record from a peer instead (`adoption`). Either way it stays at its desk, where a laggard can
+//! still fetch sheets, until the record is on its own disk.
+//!
+//! From the agreed set to the watching bidders, nothing waits for a disk or a timer.
+
+use super::{
+    Post, adoption,
+    archive::{Announcement, intake_journal},
+    clearing::{self, Computed},
+    desk::{self, Mail},
+};
+use crate::{Error, latest::Latest, view::View, wire::Note};
+use bulkhead_host::Task;
+use bulkhead_intake::{Desk, Start};
+use bulkhead_joint::Computation;
+use bulkhead_primitives::{Certificate, Signed, Window, codec};
+use bulkhead_protocol::{
+    feed::Report,
+    incarnation::Life,
+    ledger::Stand,
+    record::Record,
+    results::{Cleared, Publication},
+};
+use std::{
+    future::pending,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
+use tokio::sync::mpsc;
+
+const MAIL_MAX: usize = 1024;
+const RETRY: Duration = Duration::from_millis(250);
+/// How long after a window's publication we go on computing it alone, before also asking for its record.
+const PATIENCE: Duration = Duration::from_millis(500);
+/// Writing the record waits this long, so as not to compete with the results on their way to the bidders.
+pub const LULL: Duration = Duration::from_millis(300);
+/// We close no window while one this many rounds before it is not in our archive. So memory stays flat however
+/// slow the clearing is, and no window drops out of the ledger before an honest operator has its record.
+const BACKLOG_ROUNDS: u64 = 3;
+
+/// Where a live window's messages go.
+pub struct Mailbox {
+    pub desk: mpsc::Sender<Mail>,
+    /// Set once we have the window's seeds.
+    pub computation: OnceLock<Computation>,
+    pub votes: Latest<Votes>,
+    pub publication: Latest<Option<Publication>>,
+    pub progress: Latest<Progress>,
+}
+
+#[derive(Default)]
+pub struct Progress {
+    /// This disk has all that the operator answers for in the window.
+    pub recovered: bool,
+    pub closed: bool,
+    pub announced: bool,
+}
+
+/// Votes that have not been looked at yet: the latest from each operator.
+#[derive(Default)]
+pub struct Votes(Vec<Signed<Cleared>>);
+
+impl Votes {
+    pub fn push_from(&mut self, vote: Signed<Cleared>) {
+        self.0.retain(|other| other.signer != vote.signer);
+        self.0.push(vote);
+    }
+}
+
+pub fn open(post: &Arc<Post>, window: Window, life: Life, start: Start) -> Task {
+    let (desk, mail) = mpsc::channel(MAIL_MAX);
+    let mailbox = Arc::new(Mailbox {
+        desk,
+        computation: OnceLock::new(),
+        votes: Latest::default(),
+        publication: Latest::default(),
+        progress: Latest::new(Progress { recovered: start == Start::Fresh, ..Progress::default() }),
+    });
+    post.live.update(|live| live.insert(window, mailbox.clone()));
+    let live = Live { post: post.clone(), window, mailbox };
+    post.worker.spawn_vital(live.see_through(life, start, mail))
+}
+
+#[derive(Clone)]
+pub struct Live {
+    pub post: Arc<Post>,
+    pub window: Window,
+    pub mailbox: Arc<Mailbox>,
+}
+
+impl Live {
+    async fn see_through(self, life: Life, start: Start, mail: mpsc::Receiver<Mail>) -> Result<(), Error> {
+        let (post, worker, shard) = (&self.post, &self.post.worker, self.post.shard(self.window));
+        let journal = worker.host.open_journal(&intake_journal(shard)).await?;
+        let (to_table, from_desk) = mpsc::unbounded_channel();
+        let seat = Desk { shard, me: worker.me, key: worker.key.clone(), life };
+        let desk = worker.spawn_vital(desk::run(self.clone(), seat, start, journal, mail, to_table));
+        let _closing = worker.host.spawn(self.clone().close_in_time());
+
+        let record = tokio::select! {
+            biased;
+            record = self.compute(from_desk) => record,
+            record = self.adopt() => record,
+        };
+        post.archive.store(record).await?;
+        self.mailbox.progress.update(|progress| progress.recovered = true);
+        self.mailbox.desk.send(Mail::Finish).await.ok();
+        desk.await;
+        post.live.update(|live| live.remove(&self.window));
+        Ok(())
+    }
+
+    async fn close_in_time(self) {
+        let (post, window) = (&self.post, self.window);
+        let ordered = post.worker.view.until(|view| view.closed.get(&window.deployment) >= Some(&window));
+        tokio::select! {
+            biased;
+            () = ordered => {}
+            () = self.scheduled_close() => {}
+        }
+        post.live
+            .until(|live| {
+                live.keys().next().is_none_or(|oldest| oldest.round + BACKLOG_ROUNDS > window.round)
+            })
+            .await;
+        self.mailbox.desk.send(Mail::Close).await.ok();
+    }
+
+    async fn scheduled_close(&self) {
+        let (post, worker) = (&self.post, &self.post.worker);
+        // A later stage's bids answer the results of the one before, however late those are.
+        if let Some(previous) = post.previous(self.window).filter(|_| self.window.stage > 0) {
+            post.archive.published(previous).await;
+            worker.host.sleep(worker.view().deployment(post.deployment).schedule.period / 2).await;
+        }
+        loop {
+            let close = worker.view().deployment(post.deployment).close_of(self.window);
+            tokio::select! {
+                biased;
+                () = worker.view.until(|view| view.deployment(post.deployment).close_of(self.window) != close) => {}
+                () = worker.host.sleep_until(close) => return,
+            }
+        }
+    }
+
+    /// Never returns if our results are not the published ones.
+    async fn compute(&self, from_desk: mpsc::UnboundedReceiver<desk::Handover>) -> Record {
+        let (post, host) = (&self.post, &self.post.worker.host);
+        let Computed { agreed, results, cleared } = clearing::clear(self, from_desk).await;
+        let _certifying = host.spawn(self.clone().certify(cleared.clone()));
+        let (form, shards) = (post.program.form.clone(), post.program.shards);
+        let (sheets, indexed) = (agreed.clone(), results.clone());
+        let audience = host
+            .compute(move || indexed.audience(&form, shards, sheets.sheets.iter().map(|(_, sheet)| &**sheet)))
+            .await;
+
+        let publication = self.publication().await;
+        if publication.cleared != cleared {
+            tracing::error!(path = "results-differ", shard = %cleared.shard, "our results are not the published ones");
+            return pending().await;
+        }
+        tracing::debug!(shard = %cleared.shard, "published");
+        post.archive.announce(Arc::new(Announcement {
+            publication: publication.clone(),
+            results: results.clone(),
+            audience,
+        }));
+        self.mailbox.progress.update(|progress| progress.announced = true);
+        host.sleep(LULL).await;
+        host.compute(move || results.record(publication, &agreed)).await
+    }
+
+    /// Votes until there is a certificate, and then presses it on the control node.
+    async fn certify(self, cleared: Cleared) {
+        let (post, worker) = (&self.post, &self.post.worker);
+        let mut votes = vec![worker.sign(cleared.clone())];
+        let own = codec::encode(&Note::Vote(votes[0].clone()));
+        let certificate = loop {
+            post.counterparts.broadcast(own.clone());
+            if let Some(certificate) = worker.host.timeout(RETRY, self.gather(&cleared, &mut votes)).await {
+                break Report::Cleared(certificate);
+            }
+        };
+        tracing::debug!(shard = %cleared.shard, "certified");
+        while self.mailbox.publication.read(Option::is_none) {
+            worker.report(&certificate);
+            worker.host.sleep(RETRY).await;
+            post.counterparts.broadcast(own.clone());
+        }
+    }
+
+    async fn gather(&self, cleared: &Cleared, votes: &mut Vec<Signed<Cleared>>) -> Certificate<Cleared> {
+        let roster = &self.post.worker.roster;
+        loop {
+            self.mailbox.votes.until(|votes| !votes.0.is_empty()).await;
+            for vote in self.mailbox.votes.update(|votes| std::mem::take(&mut votes.0)) {
+                let is_new = votes.iter().all(|counted| counted.signer != vote.signer);
+                if is_new && vote.statement == *cleared && vote.verify(roster) {
+                    votes.push(vote);
+                }
+            }
+            if let Some(certificate) = Certificate::gather(cleared, &*votes, roster.committee()) {
+                return certificate;
+            }
+        }
+    }
+
+    async fn publication(&self) -> Publication {
+        self.mailbox.publication.find(Option::clone).await
+    }
+
+    /// Never returns once our own results are announced.
+    async fn adopt(&self) -> Record {
+        let (post, worker) = (&self.post, &self.post.worker);
+        let is_open = |view: &Arc<View>| view.deployment(post.deployment).stand(self.window) == Stand::Open;
+        // The control node tells us unasked, unless the window was published while we were away.
+        if worker.view.read(is_open) {
+            worker.view.until(|view| !is_open(view)).await;
+            worker.host.timeout(RETRY, self.publication()).await;
+        }
+        while self.mailbox.publication.read(Option::is_none) {
+            worker.report(&Report::WantPublished { from: self.window, index: post.index });
+            worker.host.timeout(RETRY, self.publication()).await;
+        }
+        tokio::select! {
+            biased;
+            () = self.mailbox.progress.until(|progress| progress.announced) => pending().await,
+            record = async { worker.host.sleep(PATIENCE).await; adoption::adopt(post, self.window).await } => record,
+        }
+    }
+}

@@ -1,0 +1,50 @@
+//! All that the control node has told this worker, at one moment.
+
+use bulkhead_primitives::{DeploymentId, Epoch, OperatorId, Window};
+use bulkhead_protocol::ledger::{Deployment, Ledger};
+use bulkhead_sharing::Seeds;
+use std::{collections::BTreeMap, sync::Arc};
+
+/// How many agreed rounds a ledger keeps, for the sake of whoever is still computing or reading them.
+const REMEMBERED_ROUNDS: u64 = 4;
+
+/// Never changed once it is shared, so a task may hold one for as long as it likes. Clones are cheap.
+#[derive(Clone)]
+pub struct View {
+    pub ledger: Ledger,
+    pub seeds: BTreeMap<Epoch, Arc<Seeds>>,
+    pub routes: BTreeMap<(DeploymentId, OperatorId), Arc<[String]>>,
+    /// The administrator has closed each deployment's windows up to this one.
+    pub closed: BTreeMap<DeploymentId, Window>,
+}
+
+impl View {
+    pub fn new(ledger: Ledger) -> Self {
+        Self { ledger, seeds: BTreeMap::new(), routes: BTreeMap::new(), closed: BTreeMap::new() }
+    }
+
+    /// For a deployment that this view or an earlier one has shown. The ledger never goes back.
+    pub fn deployment(&self, id: DeploymentId) -> &Deployment {
+        &self.ledger.deployments()[id as usize]
+    }
+
+    /// Where an operator serves a shard.
+    pub fn route(&self, operator: OperatorId, deployment: DeploymentId, index: u16) -> Option<&str> {
+        let address = self.routes.get(&(deployment, operator))?.get(usize::from(index))?;
+        (!address.is_empty()).then_some(address)
+    }
+
+    pub fn seeds_of(&self, window: Window) -> Option<Arc<Seeds>> {
+        self.seeds.get(&self.deployment(window.deployment).epoch_of(window.round)).cloned()
+    }
+
+    pub fn forget_old_windows(&mut self) {
+        let oldest = |deployment: &Deployment| {
+            let round = deployment.first_open().round.saturating_sub(REMEMBERED_ROUNDS);
+            Window { deployment: deployment.id, round, stage: 0 }
+        };
+        for window in self.ledger.deployments().iter().map(oldest).collect::<Vec<_>>() {
+            self.ledger.forget_before(window);
+        }
+    }
+}

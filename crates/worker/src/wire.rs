@@ -1,0 +1,46 @@
+//! What workers send each other. Bidders' and control nodes' messages are in `bulkhead_protocol`.
+
+use bulkhead_host::Limits;
+use bulkhead_primitives::{DeploymentId, Party, Signed, Window, codec};
+use bulkhead_protocol::{bidder::MAX_REQUEST_BYTES, record::Piece, results::Cleared};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+pub const COUNTERPART_LIMITS: Limits = Limits { frame_bytes: 4 << 20, queue_bytes: 16 << 20 };
+pub const JOINT_LIMITS: Limits =
+    Limits { frame_bytes: bulkhead_joint::MAX_FRAME_BYTES + 64, queue_bytes: 64 << 20 };
+pub const SIBLING_LIMITS: Limits = Limits { frame_bytes: 64 * MAX_REQUEST_BYTES, queue_bytes: 64 << 20 };
+
+/// The first frame on a link from another worker.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Greeting {
+    /// From another operator's worker for this shard. Each frame after it is a [`Note`].
+    Counterpart { deployment: DeploymentId, index: u16 },
+    /// The same, for the computation, whose bulk must never keep a seal or a vote waiting. Each frame after
+    /// it is a [`Window`], then a message of `bulkhead_joint`.
+    Joint { deployment: DeploymentId, index: u16 },
+    /// From another worker of this operator. Each frame after it, both ways, is a [`Relayed`].
+    Sibling,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Note {
+    Intake(Window, bulkhead_intake::Message),
+    Vote(Signed<Cleared>),
+    WantPiece(Window, u32),
+    Piece(Piece),
+}
+
+/// A bidder's request on its way to the worker that serves its shard, or a reply on its way back.
+#[derive(Serialize, Deserialize)]
+pub struct Relayed {
+    pub deployment: DeploymentId,
+    pub party: Party,
+    pub frame: Bytes,
+}
+
+/// Splits a frame of the computation into its window and the rest, without copying.
+pub fn split_window(frame: &Bytes) -> Option<(Window, Bytes)> {
+    let (window, rest) = codec::decode_start(frame).ok()?;
+    Some((window, frame.slice_ref(rest)))
+}

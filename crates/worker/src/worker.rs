@@ -1,0 +1,119 @@
+//! What all of a worker's tasks share.
+
+use crate::{Config, Error, Health, latest::Latest, shard::Post, view::View};
+use bulkhead_host::{Host, Sender, Task};
+use bulkhead_primitives::{DeploymentId, OperatorId, Roster, SecretKey, Signed, Statement, codec};
+use bulkhead_protocol::{
+    feed::{Counters, Report},
+    ledger::Entry,
+};
+use bulkhead_sharing::Evidence;
+use parking_lot::Mutex;
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Weak},
+    time::Duration,
+};
+use tokio::sync::mpsc;
+
+const HEARTBEAT: Duration = Duration::from_secs(1);
+
+pub struct Worker {
+    pub host: Host,
+    pub config: Config,
+    pub key: SecretKey,
+    pub me: OperatorId,
+    pub roster: Roster,
+    pub view: Latest<Arc<View>>,
+    /// The link to the control node, while there is one.
+    pub control: Mutex<Option<Sender>>,
+    /// Each lives as long as the task that serves it.
+    pub posts: Mutex<BTreeMap<(DeploymentId, u16), Weak<Post>>>,
+    /// Kept until the log names the accused.
+    pub evidence: Mutex<BTreeMap<OperatorId, Evidence>>,
+    pub counters: Mutex<Counters>,
+    pub failures: mpsc::UnboundedSender<Error>,
+}
+
+impl Worker {
+    pub fn view(&self) -> Arc<View> {
+        self.view.read(Arc::clone)
+    }
+
+    pub async fn view_after(&self, seen: &Arc<View>) -> Arc<View> {
+        self.view.find(|view| (!Arc::ptr_eq(view, seen)).then(|| view.clone())).await
+    }
+
+    pub fn post(&self, deployment: DeploymentId, index: u16) -> Option<Arc<Post>> {
+        self.posts.lock().get(&(deployment, index))?.upgrade()
+    }
+
+    fn posts(&self) -> Vec<Arc<Post>> {
+        self.posts.lock().values().filter_map(Weak::upgrade).collect()
+    }
+
+    pub fn sign<T: Statement>(&self, statement: T) -> Signed<T> {
+        Signed::new(statement, &self.roster, self.me, &self.key)
+    }
+
+    /// Starts a task whose failure stops the worker.
+    pub fn spawn_vital(&self, work: impl Future<Output = Result<(), Error>> + Send + 'static) -> Task {
+        let failures = self.failures.clone();
+        self.host.spawn(async move {
+            if let Err(error) = work.await {
+                failures.send(error).ok();
+            }
+        })
+    }
+
+    /// A report may be lost, so whoever needs one to arrive sends it again.
+    pub fn report(&self, report: &Report) {
+        if let Some(control) = &*self.control.lock() {
+            control.send(codec::encode(report));
+        }
+    }
+
+    pub fn accuse(&self, evidence: Evidence) {
+        let accused = evidence.accused();
+        if self.evidence.lock().insert(accused, evidence.clone()).is_none() {
+            tracing::warn!(path = "accuse", operator = accused.0, "an operator has cheated");
+            self.report(&Report::Submit(Entry::Evidence(Box::new(evidence))));
+        }
+    }
+
+    pub fn report_serving(&self) {
+        let serving = self.posts().into_iter().filter(|post| post.is_serving());
+        self.report(&Report::Serving(serving.map(|post| (post.deployment, post.index)).collect()));
+    }
+
+    /// Says all that is worth repeating, again and again.
+    pub async fn keep_reporting(self: Arc<Self>, watcher: impl Fn(Health)) {
+        loop {
+            let health = self.health();
+            watcher(health);
+            self.report(&Report::Alive(health.counters));
+            self.report_serving();
+            self.press_evidence();
+            self.host.sleep(HEARTBEAT).await;
+        }
+    }
+
+    fn health(&self) -> Health {
+        let (posts, sent_bytes) = (self.posts(), self.host.sent_bytes());
+        let triples_ready = posts.iter().map(|post| post.triples_ready()).sum();
+        let is_fed = self.control.lock().as_ref().is_some_and(|control| !control.is_closed());
+        Health {
+            ready: is_fed && posts.iter().all(|post| post.is_serving()),
+            counters: Counters { triples_ready, sent_bytes, ..*self.counters.lock() },
+        }
+    }
+
+    fn press_evidence(&self) {
+        let view = self.view();
+        let mut evidence = self.evidence.lock();
+        evidence.retain(|accused, _| !view.ledger.named().contains(accused));
+        for evidence in evidence.values() {
+            self.report(&Report::Submit(Entry::Evidence(Box::new(evidence.clone()))));
+        }
+    }
+}
