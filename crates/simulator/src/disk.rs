@@ -11,7 +11,7 @@ use rand::RngExt;
 use std::{
     collections::BTreeMap,
     io::{self, ErrorKind},
-    sync::{Arc, Weak},
+    sync::{Arc, Weak, atomic::Ordering},
     time::Duration,
 };
 
@@ -217,6 +217,7 @@ impl File for OpenFile {
             self.disk.wait(CALL_TIME_MAX).await?;
             if *self.disk.drive.full.lock() {
                 tracing::info!(path = "disk-write-refused");
+                self.disk.process.refused_a_write.store(true, Ordering::Relaxed);
                 let length = self.disk.drive.executor.draw(|random| random.random_range(0..=bytes.len()));
                 self.content.lock().change(Change::Write(offset as usize, bytes.slice(..length)));
                 return Err(ErrorKind::StorageFull.into());

@@ -8,6 +8,7 @@ use std::{
     collections::BTreeMap,
     hash::{DefaultHasher, Hash, Hasher},
     ops::Range,
+    panic::{AssertUnwindSafe, catch_unwind, resume_unwind},
     pin::{Pin, pin},
     sync::{
         Arc,
@@ -25,13 +26,20 @@ const MAIN: u64 = 0;
 pub struct Process {
     pub span: tracing::Span,
     alive: AtomicBool,
+    /// Once its disk has refused a write, a panic is a fair way for it to stop.
+    pub refused_a_write: AtomicBool,
     /// While it is paused, the tasks that would have run.
     held: Mutex<Option<Vec<Arc<Ticket>>>>,
 }
 
 impl Process {
     pub fn new(span: tracing::Span) -> Self {
-        Self { span, alive: AtomicBool::new(true), held: Mutex::new(None) }
+        Self {
+            span,
+            alive: AtomicBool::new(true),
+            refused_a_write: AtomicBool::new(false),
+            held: Mutex::new(None),
+        }
     }
 
     pub fn is_alive(&self) -> bool {
@@ -194,11 +202,23 @@ impl Executor {
             true
         } else {
             drop(held);
-            let _inside = task.process.span.enter();
-            task.work.as_mut().poll(&mut Context::from_waker(&ticket.into())).is_pending()
+            self.poll(&mut task, &ticket.into())
         };
         if unfinished && task.process.is_alive() {
             self.tasks.lock().insert(number, task);
+        }
+    }
+
+    /// Says whether there is more to do.
+    fn poll(&self, Task { process, work }: &mut Task, waker: &Waker) -> bool {
+        let _inside = process.span.enter();
+        match catch_unwind(AssertUnwindSafe(|| work.as_mut().poll(&mut Context::from_waker(waker)))) {
+            Ok(progress) => progress.is_pending(),
+            Err(_) if process.refused_a_write.load(Relaxed) => {
+                self.kill(process);
+                false
+            }
+            Err(panic) => resume_unwind(panic),
         }
     }
 }

@@ -54,7 +54,7 @@ impl Simulation {
     /// Runs the world until `main` ends.
     ///
     /// # Panics
-    /// If a task does, if the time limit passes, or if `main` waits and nothing can ever wake it.
+    /// If a task does, unless its disk has been full: that only ends its process. Also if the time limit passes, or if `main` waits and nothing can ever wake it.
     pub fn run<F: Future>(self, main: impl FnOnce(World) -> F) -> F::Output {
         let executor = Arc::new(Executor::new(self.seed));
         let paths = Paths::default();

@@ -73,7 +73,12 @@ impl Machine {
     }
 
     pub fn is_up(&self) -> bool {
-        self.0.process.lock().is_some()
+        self.0.process.lock().as_ref().is_some_and(|process| process.is_alive())
+    }
+
+    /// Whether the running process has met a full disk.
+    pub fn has_refused_a_write(&self) -> bool {
+        self.0.process.lock().as_ref().is_some_and(|process| process.refused_a_write.load(Relaxed))
     }
 
     /// Cuts the power. Tasks vanish, unsynced writes are lost or torn, and peers may be slow to notice.

@@ -1,0 +1,53 @@
+//! Tells half of its peers the truth, and the other half something else, all of it properly signed.
+
+use super::lie::Lie;
+use crate::intercept::{Insider, Line, Meddler, Message, Peer};
+use bulkhead_control::message::Message as Control;
+use bulkhead_intake::Message as Intake;
+use bulkhead_primitives::Digest;
+use bulkhead_protocol::{
+    bidder::Reply,
+    results::{Cleared, Head},
+    seal::Extent,
+};
+use bulkhead_worker::wire::Note;
+
+#[derive(Default)]
+pub struct TwoFaced(Lie);
+
+impl Meddler for TwoFaced {
+    fn outgoing(&mut self, insider: &mut Insider, line: &Line, mut message: Message) -> Vec<Message> {
+        let is_deceived = match &line.peer {
+            Peer::Own => false,
+            Peer::Operator(operator) => operator.0 % 2 == 1,
+            Peer::Outsider(key) => key.to_bytes()[0] % 2 == 1,
+        };
+        if !is_deceived {
+            return vec![message];
+        }
+        twist(insider, &mut message);
+        self.0.outgoing(insider, line, message)
+    }
+}
+
+fn twist(insider: &Insider, message: &mut Message) -> Option<()> {
+    match message {
+        Message::Log(bulkhead_log::Message::Block(block)) => block.entries.push("another block".into()),
+        Message::Control(Control::Head(head)) => {
+            *head = insider.sign(Head { shards: Digest::ZERO, ..head.statement.clone() })?;
+        }
+        Message::Note(Note::Vote(vote)) => {
+            *vote = insider.sign(Cleared { results: Digest::ZERO, ..vote.statement.clone() })?;
+        }
+        Message::Note(Note::Intake(_, Intake::Page { ids, .. })) => ids.reverse(),
+        Message::Note(Note::Intake(_, Intake::Sealed(seal))) => seal.book = Extent::of(&[]),
+        Message::Reply(Reply::Auctions { auctions, .. }) => {
+            auctions.iter_mut().flat_map(|(_, parameters)| parameters).for_each(|word| *word ^= 1);
+        }
+        Message::Reply(Reply::Results(excerpt)) => {
+            excerpt.results.iter_mut().for_each(|result| result.auction ^= 1)
+        }
+        _ => {}
+    }
+    Some(())
+}

@@ -1,0 +1,163 @@
+//! A network whose frames pass through an [`Interceptor`].
+
+use super::{Direction, Identity, Interceptor, Message, Peer, Stream};
+use bulkhead_host::{
+    Host,
+    backend::{Acceptor, Attempt, Connection, Network, Reader, Writer},
+};
+use bulkhead_primitives::{PublicKey, SecretKey};
+use bytes::Bytes;
+use futures::lock::Mutex;
+use std::{
+    collections::VecDeque,
+    io,
+    sync::{Arc, Weak},
+    task::{Context, Poll, ready},
+};
+
+/// One link of a node. A meddler may keep it, to send on it later.
+#[derive(Clone)]
+pub struct Line {
+    pub peer: Peer,
+    host: Host,
+    writer: Weak<Mutex<Box<dyn Writer>>>,
+}
+
+impl Line {
+    /// Sends the peer a message of the meddler's own, unless the link has ended. No meddler sees it.
+    pub fn send(&self, message: &Message) {
+        if let Some(writer) = self.writer.upgrade() {
+            let frame = message.encode();
+            self.host.spawn(async move { writer.lock().await.write(vec![frame]).await }).detach();
+        }
+    }
+}
+
+#[derive(Clone)]
+pub struct Intercepted {
+    pub host: Host,
+    pub identity: Arc<Identity>,
+    pub interceptor: Interceptor,
+}
+
+impl Intercepted {
+    /// `dialled` is the address, for a connection that this node made.
+    fn wrap(
+        &self,
+        Connection { peer: key, reader, writer }: Connection,
+        dialled: Option<&str>,
+    ) -> Connection {
+        let peer = self.identity.peer(&key);
+        let (outward, inward) = self.streams(&peer, dialled);
+        let writer = Arc::new(Mutex::new(writer));
+        let line = Line { peer, host: self.host.clone(), writer: Arc::downgrade(&writer) };
+        let way = |direction, stream| Way {
+            interceptor: self.interceptor.clone(),
+            line: line.clone(),
+            direction,
+            stream,
+        };
+        Connection {
+            peer: key,
+            reader: Box::new(Inward {
+                way: way(Direction::Incoming, inward),
+                reader,
+                passed: VecDeque::new(),
+            }),
+            writer: Box::new(Outward { way: way(Direction::Outgoing, outward), writer }),
+        }
+    }
+
+    /// What the node sends on such a link, and what it gets.
+    fn streams(&self, peer: &Peer, dialled: Option<&str>) -> (Stream, Stream) {
+        let Identity { cluster, is_worker, .. } = &*self.identity;
+        let is_control = |address| cluster.operators.iter().any(|contact| contact.control == address);
+        match (is_worker, peer) {
+            (false, Peer::Operator(_)) => (Stream::ControlGreeting, Stream::ControlGreeting),
+            (false, Peer::Own) => (Stream::Feed, Stream::Reports),
+            (true, Peer::Operator(_)) => (Stream::WorkerGreeting, Stream::WorkerGreeting),
+            (true, Peer::Own) if dialled.is_some_and(is_control) => (Stream::Reports, Stream::Feed),
+            (true, Peer::Outsider(_)) => (Stream::Replies, Stream::Requests),
+            (false, Peer::Outsider(_)) | (true, Peer::Own) => (Stream::Other, Stream::Other),
+        }
+    }
+}
+
+impl Network for Intercepted {
+    fn listen<'a>(&'a self, address: &'a str, key: &'a SecretKey) -> Attempt<'a, Box<dyn Acceptor>> {
+        Box::pin(async move {
+            let acceptor = self.host.backends().network.listen(address, key).await?;
+            Ok(Box::new(Door { acceptor, network: self.clone() }) as Box<dyn Acceptor>)
+        })
+    }
+
+    fn connect<'a>(
+        &'a self,
+        address: &'a str,
+        key: &'a SecretKey,
+        peer: &'a PublicKey,
+    ) -> Attempt<'a, Connection> {
+        Box::pin(async move {
+            Ok(self.wrap(self.host.backends().network.connect(address, key, peer).await?, Some(address)))
+        })
+    }
+}
+
+struct Door {
+    acceptor: Box<dyn Acceptor>,
+    network: Intercepted,
+}
+
+impl Acceptor for Door {
+    fn address(&self) -> String {
+        self.acceptor.address()
+    }
+
+    fn poll_accept(&mut self, context: &mut Context) -> Poll<Connection> {
+        self.acceptor.poll_accept(context).map(|connection| self.network.wrap(connection, None))
+    }
+}
+
+/// One direction of one link.
+struct Way {
+    interceptor: Interceptor,
+    line: Line,
+    direction: Direction,
+    stream: Stream,
+}
+
+impl Way {
+    fn pass(&mut self, frame: Bytes) -> Vec<Bytes> {
+        let next = self.stream.after(&frame);
+        self.interceptor.pass(self.direction, &self.line, std::mem::replace(&mut self.stream, next), frame)
+    }
+}
+
+struct Inward {
+    way: Way,
+    reader: Box<dyn Reader>,
+    passed: VecDeque<Bytes>,
+}
+
+impl Reader for Inward {
+    fn poll_read(&mut self, context: &mut Context, frame_bytes_max: usize) -> Poll<io::Result<Bytes>> {
+        loop {
+            if let Some(frame) = self.passed.pop_front() {
+                return Poll::Ready(Ok(frame));
+            }
+            self.passed = self.way.pass(ready!(self.reader.poll_read(context, frame_bytes_max))?).into();
+        }
+    }
+}
+
+struct Outward {
+    way: Way,
+    writer: Arc<Mutex<Box<dyn Writer>>>,
+}
+
+impl Writer for Outward {
+    fn write(&mut self, frames: Vec<Bytes>) -> Attempt<'_, ()> {
+        let frames = frames.into_iter().flat_map(|frame| self.way.pass(frame)).collect();
+        Box::pin(async { self.writer.lock().await.write(frames).await })
+    }
+}

@@ -1,0 +1,98 @@
+//! Every frame that a node sends or gets, as the message that it is.
+
+use bulkhead_control::message as control;
+use bulkhead_primitives::{Shard, codec};
+use bulkhead_protocol::{
+    bidder::{Reply, Request},
+    feed::{Feed, Report},
+};
+use bulkhead_worker::wire;
+use bytes::Bytes;
+
+#[derive(Clone)]
+pub enum Message {
+    /// Between control nodes.
+    Log(bulkhead_log::Message),
+    Control(control::Message),
+    /// Between a control node and its workers.
+    Feed(u64, Feed),
+    Report(Report),
+    /// Between workers of different operators.
+    Note(wire::Note),
+    Joint(Shard, bulkhead_joint::wire::Message),
+    /// Between a worker and a bidder.
+    Request(Request),
+    Reply(Reply),
+    /// A greeting, a frame of an administrator or a sibling, or something that does not decode.
+    Other(Bytes),
+}
+
+/// What the frames that go one way on a link are.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Stream {
+    /// The next frame will say.
+    ControlGreeting,
+    WorkerGreeting,
+    Log,
+    Control,
+    Feed,
+    Reports,
+    Notes,
+    /// For the shard of this index.
+    Joint(u16),
+    Requests,
+    Replies,
+    Other,
+}
+
+impl Stream {
+    /// What the frames after this one are.
+    pub(super) fn after(self, frame: &Bytes) -> Self {
+        match self {
+            Self::ControlGreeting => match codec::decode(frame) {
+                Ok(control::Greeting::Log) => Self::Log,
+                Ok(control::Greeting::Control) => Self::Control,
+                Err(_) => Self::Other,
+            },
+            Self::WorkerGreeting => match codec::decode(frame) {
+                Ok(wire::Greeting::Counterpart { .. }) => Self::Notes,
+                Ok(wire::Greeting::Joint { index, .. }) => Self::Joint(index),
+                _ => Self::Other,
+            },
+            settled => settled,
+        }
+    }
+
+    pub(super) fn decode(self, frame: Bytes) -> Message {
+        let message = match self {
+            Self::Log => codec::decode(&frame).ok().map(Message::Log),
+            Self::Control => codec::decode(&frame).ok().map(Message::Control),
+            Self::Feed => codec::decode(&frame).ok().map(|(sequence, feed)| Message::Feed(sequence, feed)),
+            Self::Reports => codec::decode(&frame).ok().map(Message::Report),
+            Self::Notes => codec::decode(&frame).ok().map(Message::Note),
+            Self::Joint(index) => wire::split_window(&frame).and_then(|(window, rest)| {
+                Some(Message::Joint(window.shard(index), bulkhead_joint::wire::Message::decode(rest).ok()?))
+            }),
+            Self::Requests => codec::decode(&frame).ok().map(Message::Request),
+            Self::Replies => codec::decode(&frame).ok().map(Message::Reply),
+            Self::ControlGreeting | Self::WorkerGreeting | Self::Other => None,
+        };
+        message.unwrap_or(Message::Other(frame))
+    }
+}
+
+impl Message {
+    pub fn encode(&self) -> Bytes {
+        match self {
+            Self::Log(message) => codec::encode(message),
+            Self::Control(message) => codec::encode(message),
+            Self::Feed(sequence, feed) => codec::encode(&(sequence, feed)),
+            Self::Report(report) => codec::encode(report),
+            Self::Note(note) => codec::encode(note),
+            Self::Joint(shard, message) => message.encode(&codec::encode(&shard.window)),
+            Self::Request(request) => codec::encode(request),
+            Self::Reply(reply) => codec::encode(reply),
+            Self::Other(frame) => frame.clone(),
+        }
+    }
+}

@@ -1,0 +1,151 @@
+//! Stands between a node and its links, and lets [`Meddler`]s see and change every message.
+//!
+//! The node runs the product's own code and knows nothing of this. A meddler has the operator's key, so it
+//! can sign whatever a corrupt operator could.
+
+mod links;
+mod message;
+
+pub use links::Line;
+pub use message::Message;
+
+use message::Stream;
+
+use bulkhead_host::{Host, Rng, backend::Backends};
+use bulkhead_primitives::{OperatorId, PublicKey, SecretKey, Signed, Statement};
+use bulkhead_protocol::{feed::Feed, genesis::Cluster, ledger::Ledger};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use std::sync::Arc;
+
+/// Each method gives the messages that go on in the place of the one that it was shown.
+pub trait Meddler: Send {
+    /// The node is sending this on that line.
+    fn outgoing(&mut self, _insider: &mut Insider, _line: &Line, message: Message) -> Vec<Message> {
+        vec![message]
+    }
+
+    /// This has arrived on that line, and the node has not seen it yet.
+    fn incoming(&mut self, _insider: &mut Insider, _line: &Line, message: Message) -> Vec<Message> {
+        vec![message]
+    }
+}
+
+/// Who is at the other end of a link.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Peer {
+    /// Another process of the same operator.
+    Own,
+    Operator(OperatorId),
+    /// A bidder or an administrator.
+    Outsider(PublicKey),
+}
+
+/// Which process of which operator a node is.
+#[derive(Clone)]
+pub struct Identity {
+    pub cluster: Cluster,
+    pub key: SecretKey,
+    pub is_worker: bool,
+}
+
+impl Identity {
+    pub fn operator(&self, key: &PublicKey) -> Option<OperatorId> {
+        let place = self.cluster.operators.iter().position(|contact| contact.key == *key)?;
+        Some(OperatorId(place as u8))
+    }
+
+    pub fn peer(&self, key: &PublicKey) -> Peer {
+        match self.operator(key) {
+            _ if key == self.key.public() => Peer::Own,
+            Some(operator) => Peer::Operator(operator),
+            None => Peer::Outsider(key.clone()),
+        }
+    }
+}
+
+/// What a meddler knows by sitting inside an operator.
+pub struct Insider {
+    pub host: Host,
+    pub identity: Identity,
+    pub me: OperatorId,
+    pub random: Rng,
+    /// As the feed between control node and workers shows it. `None` until that has begun.
+    pub ledger: Option<Ledger>,
+}
+
+impl Insider {
+    /// `None` while the cluster's genesis is not known.
+    pub fn sign<T: Statement>(&self, statement: T) -> Option<Signed<T>> {
+        Some(Signed::new(statement, self.ledger.as_ref()?.roster(), self.me, &self.identity.key))
+    }
+
+    fn follow(&mut self, feed: &Feed) {
+        match (feed, &mut self.ledger) {
+            (Feed::Start { ledger: start, .. }, known) => {
+                let ledgers = known.take().into_iter().chain(Ledger::restore((**start).clone()));
+                *known = ledgers.max_by_key(Ledger::height);
+            }
+            (Feed::Entry(entry), Some(ledger)) => ledger.replay(entry).unwrap_or(()),
+            _ => {}
+        }
+    }
+}
+
+/// One node's meddlers. There are none at first.
+#[derive(Clone)]
+pub struct Interceptor(Arc<Mutex<Plot>>);
+
+struct Plot {
+    insider: Insider,
+    meddlers: Vec<Box<dyn Meddler>>,
+}
+
+#[derive(Clone, Copy)]
+enum Direction {
+    Outgoing,
+    Incoming,
+}
+
+impl Interceptor {
+    /// Also gives the host to run the node on. `None` if the key is not an operator's.
+    pub fn wrap(host: &Host, identity: Identity) -> Option<(Self, Host)> {
+        let me = identity.operator(identity.key.public())?;
+        let insider =
+            Insider { host: host.clone(), identity: identity.clone(), me, random: host.rng(), ledger: None };
+        let interceptor = Self(Arc::new(Mutex::new(Plot { insider, meddlers: Vec::new() })));
+        let links = links::Intercepted {
+            host: host.clone(),
+            identity: Arc::new(identity),
+            interceptor: interceptor.clone(),
+        };
+        Some((interceptor, Host::new(Backends { network: Arc::new(links), ..host.backends().clone() })))
+    }
+
+    /// A message passes through them in order.
+    pub fn set_meddlers(&self, meddlers: Vec<Box<dyn Meddler>>) {
+        self.0.lock().meddlers = meddlers;
+    }
+
+    fn pass(&self, direction: Direction, line: &Line, stream: Stream, frame: Bytes) -> Vec<Bytes> {
+        let is_idle = self.0.lock().meddlers.is_empty();
+        if is_idle && stream != Stream::Feed {
+            return vec![frame];
+        }
+        let mut messages = vec![stream.decode(frame)];
+        let mut guard = self.0.lock();
+        let Plot { insider, meddlers } = &mut *guard;
+        if let [Message::Feed(_, feed)] = &messages[..] {
+            insider.follow(feed);
+        }
+        for meddler in meddlers {
+            let meddle = |message| match direction {
+                Direction::Outgoing => meddler.outgoing(insider, line, message),
+                Direction::Incoming => meddler.incoming(insider, line, message),
+            };
+            messages = messages.into_iter().flat_map(meddle).collect();
+        }
+        drop(guard);
+        messages.iter().map(Message::encode).collect()
+    }
+}

@@ -1,0 +1,236 @@
+//! Strikes the nodes of a run, each fault at its time.
+
+use super::{
+    fault::{Fault, Kind, Target},
+    impairment::{Conditions, Reach},
+    node::{ORDERS_CHANGED, ORDERS_VARIABLE, Orders},
+};
+use anyhow::{Context, Result, ensure};
+use bulkhead_harness::{
+    local::{Launcher, LocalCluster, Node},
+    run::{Director, Scene},
+};
+use futures::{
+    FutureExt,
+    future::{LocalBoxFuture, try_join_all},
+};
+use parking_lot::Mutex;
+use rustix::process::{Pid, kill_process};
+use std::{
+    collections::BTreeMap,
+    fs,
+    path::{Path, PathBuf},
+    process::Command,
+    time::Duration,
+};
+use tempfile::TempDir;
+
+/// Enough for a node to have read its new orders.
+const TIME_TO_OBEY: Duration = Duration::from_millis(100);
+
+pub struct Saboteur {
+    faults: Vec<Fault>,
+    /// Those of a node that no fault has struck.
+    conditions: Conditions,
+    /// For the nodes' orders and the backups of their disks.
+    folder: TempDir,
+    /// By its place among the faults, the victims of each that has struck. None, once it is over.
+    struck: Mutex<BTreeMap<usize, Vec<Node>>>,
+}
+
+fn local(scene: &Scene) -> Result<&LocalCluster> {
+    scene.local.as_deref().context("faults need a cluster that the run starts itself")
+}
+
+fn file_name(node: Node) -> String {
+    node.to_string().replace('/', "-")
+}
+
+impl Saboteur {
+    pub fn new(faults: Vec<Fault>, conditions: Conditions) -> Result<Self> {
+        let saboteur = Self { faults, conditions, folder: TempDir::new()?, struck: Mutex::default() };
+        saboteur.write("all", &Orders { conditions, cheats: Vec::new() })?;
+        Ok(saboteur)
+    }
+
+    /// Starts each node as this very program.
+    pub fn launcher(&self) -> Result<Launcher> {
+        let (executable, folder) = (std::env::current_exe()?, self.folder.path().to_owned());
+        Ok(std::sync::Arc::new(move |node, arguments| {
+            let mut command = Command::new(&executable);
+            command.args(arguments);
+            if let Some(orders) = node.map(|node| folder.join(file_name(node))) {
+                // This fails if the node has orders of its own by now. If it fails otherwise, so does the node.
+                fs::hard_link(folder.join("all"), &orders).ok();
+                command.env(ORDERS_VARIABLE, orders);
+            }
+            command
+        }))
+    }
+
+    /// Those whose time had not come when the run ended.
+    pub fn unused(&self) -> Vec<Fault> {
+        let struck = self.struck.lock();
+        self.faults
+            .iter()
+            .enumerate()
+            .filter(|(place, _)| !struck.contains_key(place))
+            .map(|(_, it)| *it)
+            .collect()
+    }
+
+    fn write(&self, name: &str, orders: &Orders) -> Result<()> {
+        let draft = self.folder.path().join("draft");
+        fs::write(&draft, serde_json::to_vec(orders)?)?;
+        Ok(fs::rename(draft, self.folder.path().join(name))?)
+    }
+
+    async fn victims(&self, scene: &Scene, target: Target) -> Result<Vec<Node>> {
+        let (operator, worker) = match target {
+            Target::Operator(operator) => (operator, None),
+            Target::Worker(operator, worker) => (operator, Some(worker)),
+            Target::Leader => (scene.admin.agreed(|status| status.leader).await, None),
+        };
+        let mut nodes = local(scene)?.nodes();
+        nodes.retain(|node| node.operator == operator && (worker.is_none() || node.worker == worker));
+        ensure!(!nodes.is_empty(), "the cluster has no such operator or worker as {target:?}");
+        Ok(nodes)
+    }
+
+    async fn strike(&self, scene: &Scene, place: usize) -> Result<()> {
+        let (Fault { kind, target, .. }, cluster) = (self.faults[place], local(scene)?);
+        let victims = self.victims(scene, target).await?;
+        tracing::info!(fault = ?kind, operator = victims[0].operator.0, at = scene.host.now().unix_micros, "strikes");
+        self.struck.lock().insert(place, victims.clone());
+        self.enforce(cluster, &victims)?;
+        for &node in &victims {
+            if matches!(kind, Kind::Wipe | Kind::Rollback) {
+                cluster.wipe(node)?;
+            }
+            if kind == Kind::Rollback {
+                copy_folder(&self.backup_of(place, node), &cluster.layout().folder(node))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Puts nodes in the state that follows from all the faults that hold them now.
+    fn enforce(&self, cluster: &LocalCluster, nodes: &[Node]) -> Result<()> {
+        let holds = |node, kinds: &[Kind]| self.holding(node).iter().any(|fault| kinds.contains(&fault.kind));
+        let (dead, living): (Vec<_>, Vec<_>) =
+            nodes.iter().partition(|node| holds(**node, &[Kind::Kill, Kind::Wipe, Kind::Rollback]));
+        cluster.kill(&dead);
+        for node in living {
+            self.write(&file_name(node), &self.orders(node))?;
+            cluster.start(node)?;
+            if let Some(process) = cluster.process_id(node).and_then(|id| Pid::from_raw(id as i32)) {
+                kill_process(process, ORDERS_CHANGED)?;
+            }
+            if holds(node, &[Kind::Pause]) { cluster.pause(node) } else { cluster.resume(node) }
+        }
+        Ok(())
+    }
+
+    fn holding(&self, node: Node) -> Vec<Fault> {
+        let struck = self.struck.lock();
+        struck
+            .iter()
+            .filter(|(_, victims)| victims.contains(&node))
+            .map(|(place, _)| self.faults[*place])
+            .collect()
+    }
+
+    fn orders(&self, node: Node) -> Orders {
+        let (mut conditions, mut cheats) = (self.conditions, Vec::new());
+        for Fault { kind, target, .. } in self.holding(node) {
+            let reach = if matches!(target, Target::Worker(..)) { Reach::Everywhere } else { Reach::Outside };
+            match kind {
+                Kind::Isolate => conditions.isolated = conditions.isolated.max(reach),
+                Kind::Slow => conditions.slow = conditions.slow.max(reach),
+                Kind::Cheat(cheat) => cheats.push(cheat),
+                Kind::Kill | Kind::Pause | Kind::Wipe | Kind::Rollback => {}
+            }
+        }
+        Orders { conditions, cheats }
+    }
+
+    fn backup_of(&self, place: usize, node: Node) -> PathBuf {
+        self.folder.path().join(format!("backup-{place}-{}", file_name(node)))
+    }
+
+    /// Copies the disks that a rollback will bring back, each while its node stands still.
+    async fn back_up(&self, scene: &Scene, place: usize) -> Result<()> {
+        let (cluster, target) = (local(scene)?, self.faults[place].target);
+        let nodes =
+            if target == Target::Leader { cluster.nodes() } else { self.victims(scene, target).await? };
+        for node in nodes {
+            let backup = self.backup_of(place, node);
+            fs::remove_dir_all(&backup).ok();
+            cluster.pause(node);
+            copy_folder(&cluster.layout().folder(node), &backup)?;
+            if self.holding(node).iter().all(|fault| fault.kind != Kind::Pause) {
+                cluster.resume(node);
+            }
+        }
+        Ok(())
+    }
+
+    async fn play(&self, scene: &Scene, place: usize) -> Result<()> {
+        let (Fault { kind, target, start_s, span }, host) = (self.faults[place], &scene.host);
+        if let Some(start_s) = start_s {
+            let moment = Fault::moment(start_s, scene.first_close().await);
+            // A backup from halfway has some of the round's bids, which is harder to tell from a current disk.
+            let halfway = moment.since(host.now()) / 2;
+            if kind == Kind::Rollback && target != Target::Leader && halfway > Duration::from_secs(1) {
+                host.sleep(halfway).await;
+                self.back_up(scene, place).await?;
+            }
+            host.sleep_until(moment).await;
+            self.strike(scene, place).await?;
+        }
+        let Some(span) = span else { return Ok(()) };
+        host.sleep(span).await;
+        tracing::info!(fault = ?kind, ?target, at = host.now().unix_micros, "ends");
+        let victims = self.struck.lock().insert(place, Vec::new()).unwrap_or_default();
+        self.enforce(local(scene)?, &victims)
+    }
+}
+
+impl Director for Saboteur {
+    fn founded<'a>(&'a self, scene: &'a Scene) -> LocalBoxFuture<'a, Result<()>> {
+        async move {
+            for (place, fault) in self.faults.iter().enumerate() {
+                // A target that does not exist should fail the run now, not at its end.
+                self.victims(scene, fault.target).await?;
+                if fault.kind == Kind::Rollback {
+                    self.back_up(scene, place).await?;
+                }
+            }
+            for place in (0..self.faults.len()).filter(|place| self.faults[*place].start_s.is_none()) {
+                self.strike(scene, place).await?;
+                scene.host.sleep(TIME_TO_OBEY).await;
+            }
+            Ok(())
+        }
+        .boxed_local()
+    }
+
+    fn alongside<'a>(&'a self, scene: &'a Scene) -> LocalBoxFuture<'a, Result<()>> {
+        try_join_all((0..self.faults.len()).map(|place| self.play(scene, place)))
+            .map(|all| all.map(drop))
+            .boxed_local()
+    }
+}
+
+fn copy_folder(from: &Path, to: &Path) -> Result<()> {
+    fs::create_dir_all(to)?;
+    // A node that has written nothing yet has no folder.
+    for entry in fs::read_dir(from).into_iter().flatten() {
+        let entry = entry?;
+        match entry.file_type()?.is_dir() {
+            true => copy_folder(&entry.path(), &to.join(entry.file_name()))?,
+            false => drop(fs::copy(entry.path(), to.join(entry.file_name()))?),
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,127 @@
+//! A fault as the command line names it: `KIND:OPERATOR[@SECONDS[+DURATION]]`.
+
+use crate::cheaters::Cheat;
+use anyhow::{Context, Error, Result, bail, ensure};
+use bulkhead_primitives::{OperatorId, Time};
+use std::{str::FromStr, time::Duration};
+
+/// How long an operator that has lost its disk stays away, unless the fault says.
+const TIME_TO_REPLACE_A_DISK: Duration = Duration::from_secs(5);
+
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub struct Fault {
+    pub kind: Kind,
+    pub target: Target,
+    /// Seconds from the first round's close. `None` is the end of the ceremony.
+    pub start_s: Option<f64>,
+    /// `None` lasts.
+    pub span: Option<Duration>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Kind {
+    Kill,
+    Pause,
+    Isolate,
+    Slow,
+    Wipe,
+    Rollback,
+    Cheat(Cheat),
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Target {
+    Operator(OperatorId),
+    Worker(OperatorId, u16),
+    /// Whoever is to make the log's next block when the fault strikes.
+    Leader,
+}
+
+impl Fault {
+    pub fn moment(start_s: f64, first_close: Time) -> Time {
+        let distance = Duration::try_from_secs_f64(start_s.abs()).unwrap_or(Duration::MAX);
+        if start_s < 0.0 { first_close - distance } else { first_close + distance }
+    }
+}
+
+impl Kind {
+    fn all() -> impl Iterator<Item = (&'static str, Self)> {
+        let mishaps = [
+            ("kill", Self::Kill),
+            ("pause", Self::Pause),
+            ("isolate", Self::Isolate),
+            ("slow", Self::Slow),
+            ("wipe", Self::Wipe),
+            ("rollback", Self::Rollback),
+        ];
+        mishaps.into_iter().chain(Cheat::ALL.iter().map(|&cheat| (cheat.name(), Self::Cheat(cheat))))
+    }
+
+    pub fn names() -> String {
+        Self::all().map(|(name, _)| name).collect::<Vec<_>>().join(", ")
+    }
+}
+
+impl FromStr for Target {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        Ok(match text.split_once('.') {
+            None if text == "leader" => Self::Leader,
+            None => Self::Operator(OperatorId(text.parse()?)),
+            Some((operator, worker)) => Self::Worker(OperatorId(operator.parse()?), worker.parse()?),
+        })
+    }
+}
+
+impl FromStr for Fault {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let (name, rest) = text.split_once(':').context("a fault is KIND:OPERATOR[@SECONDS[+DURATION]]")?;
+        let Some((_, kind)) = Kind::all().find(|(known, _)| *known == name) else {
+            bail!("the kinds of fault are {}", Kind::names());
+        };
+        let (target, times) = split(rest, '@');
+        let (start, span) = times.map(|times| split(times.trim_start_matches('+'), '+')).unzip();
+        let start_s = start.map(str::parse::<f64>).transpose().context("SECONDS must be a number")?;
+        ensure!(start_s.is_none_or(f64::is_finite), "SECONDS must be a number");
+        let span = span.flatten().map(|span| anyhow::Ok(Duration::try_from_secs_f64(span.parse()?)?));
+        let span = span.transpose().context("DURATION must be a number of seconds")?;
+        Ok(Self {
+            kind,
+            target: target.parse().context("OPERATOR is a number, `leader`, or like `3.1` for a worker")?,
+            start_s,
+            span: span.or(matches!(kind, Kind::Wipe | Kind::Rollback).then_some(TIME_TO_REPLACE_A_DISK)),
+        })
+    }
+}
+
+fn split(text: &str, at: char) -> (&str, Option<&str>) {
+    text.split_once(at).map_or((text, None), |(before, after)| (before, Some(after)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_part_of_a_fault_is_read() {
+        let Fault { kind, target, start_s, span } = "two-faced:3.1@-0.5+2".parse().unwrap();
+        assert_eq!((kind, target), (Kind::Cheat(Cheat::TwoFaced), Target::Worker(OperatorId(3), 1)));
+        assert_eq!((start_s, span), (Some(-0.5), Some(Duration::from_secs(2))));
+    }
+
+    #[test]
+    fn only_a_lost_disk_comes_back_by_itself() {
+        let span = |text: &str| text.parse::<Fault>().unwrap().span;
+        assert_eq!((span("kill:leader@1"), span("wipe:2")), (None, Some(TIME_TO_REPLACE_A_DISK)));
+    }
+
+    #[test]
+    fn nonsense_is_refused() {
+        for text in ["kill", "maim:1", "kill:x", "kill:1@", "kill:1@nan", "kill:1@0+-1", "kill:1.2.3"] {
+            assert!(text.parse::<Fault>().is_err(), "{text}");
+        }
+    }
+}

@@ -1,0 +1,65 @@
+//! `bulkhead-lab run`: the product's `run`, with faults.
+//!
+//! Killing, pausing and swapping disks are done to the processes from outside. For the rest, each node is
+//! this very program, running the product's own code on a host whose network has been wrapped.
+
+mod director;
+mod fault;
+mod impairment;
+mod node;
+
+pub use node::obedient;
+
+use anyhow::Result;
+use bulkhead::commands::run as product;
+use clap::error::ErrorKind;
+use director::Saboteur;
+use fault::{Fault, Kind};
+use impairment::Conditions;
+use std::time::Duration;
+
+/// Plays a workload on a cluster of real processes, as `bulkhead run` does, while faults strike.
+#[derive(Debug, clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    product: product::Arguments,
+    #[arg(long = "fault", value_name = "KIND:OPERATOR[@SECONDS[+DURATION]]", help = fault_help())]
+    #[arg(conflicts_with = "cluster")]
+    faults: Vec<Fault>,
+    /// The round trip between operators
+    #[arg(long, value_name = "N", conflicts_with = "cluster", value_parser = clap::value_parser!(u32).range(..=60_000))]
+    rtt_ms: Option<u32>,
+    /// A cap on what each operator sends, in megabits a second, shared out evenly among its workers
+    #[arg(long, value_name = "N", conflicts_with = "cluster", value_parser = clap::value_parser!(u32).range(1..))]
+    mbit: Option<u32>,
+}
+
+fn fault_help() -> String {
+    format!(
+        "KIND is one of {}. OPERATOR is a number from 0, or `leader`, or `3.1` for one worker. SECONDS count from \
+         the first round's close, and may be negative with --window; without them the fault strikes at the end \
+         of the ceremony. Without a DURATION it lasts, but for wipe and rollback, which come back after 5 s",
+        Kind::names()
+    )
+}
+
+pub fn run(Arguments { mut product, faults, rtt_ms, mbit }: Arguments) -> Result<()> {
+    let options = &mut product.options;
+    if options.window.is_none() && faults.iter().any(|fault| fault.start_s.is_some_and(|start| start < 0.0)) {
+        clap::Error::raw(ErrorKind::MissingRequiredArgument, "a fault before the close needs --window\n")
+            .exit();
+    }
+    options.compilation.for_rtt_ms = options.compilation.for_rtt_ms.or(rtt_ms);
+    options.compilation.for_mbit = options.compilation.for_mbit.or(mbit);
+    let conditions = Conditions {
+        delay: Duration::from_millis(rtt_ms.unwrap_or(0).into()) / 2,
+        bytes_a_second: mbit.map(|mbit| f64::from(mbit) * 125_000.0 / f64::from(options.workers)),
+        ..Conditions::default()
+    };
+    let saboteur = Saboteur::new(faults, conditions)?;
+    product::run_with(product, saboteur.launcher()?, &saboteur)?;
+    for Fault { kind, target, .. } in saboteur.unused() {
+        tracing::warn!(fault = ?kind, ?target, "the run was over before this fault's time");
+    }
+    Ok(())
+}

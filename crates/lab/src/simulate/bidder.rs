@@ -1,0 +1,108 @@
+//! A bidder: the real client, driven through one party's part of a workload, however often it restarts.
+
+use super::{
+    exchange::Exchange,
+    history::History,
+    scenario::{pick, some_millis},
+};
+use bulkhead_client::{Client, Config, Error, Focus, Order, Published, Ticket};
+use bulkhead_host::{Host, Rng};
+use bulkhead_primitives::{Party, Time, Window};
+use bulkhead_protocol::{genesis::Cluster, motion::Schedule};
+use futures::{StreamExt, future::try_join_all, stream};
+use rand::RngExt;
+use std::{collections::BTreeMap, sync::Arc};
+
+pub struct Bidder {
+    pub exchange: Arc<Exchange>,
+    pub party: Party,
+    /// It leaves versions to the client, as one that may lose its disk must.
+    pub forgetful: bool,
+    focus: Focus,
+    /// What it sends at each moment, by its own clock.
+    agenda: BTreeMap<Window, BTreeMap<Time, Vec<Order>>>,
+}
+
+impl Bidder {
+    pub fn draw_all(exchange: &Arc<Exchange>, schedule: Schedule, random: &mut Rng) -> Vec<Self> {
+        let (workload, stages) = (&exchange.workload, exchange.program.form.stages);
+        let mut bidders = BTreeMap::new();
+        for party in workload.parties() {
+            // The checks piece an auction's result together from all views, and need one that is whole.
+            let focus = if bidders.is_empty() { Focus::EVERYTHING } else { Focus::OWN };
+            let (exchange, forgetful) = (exchange.clone(), random.random_bool(0.3));
+            bidders.insert(party, Self { exchange, party, forgetful, focus, agenda: BTreeMap::new() });
+        }
+        let mut moments = BTreeMap::new();
+        for row in &workload.rows {
+            let window = Window { deployment: exchange.id, round: row.round, stage: workload.stage(row) };
+            let Some(bidder) = bidders.get_mut(&row.party) else { continue };
+            let moments = moments.entry((window, row.party)).or_insert_with(|| {
+                [(); 3].map(|()| draw_moment(schedule.close_of(window, stages), schedule, random))
+            });
+            bidder.agenda.entry(window).or_default().entry(pick(moments, random)).or_default().push(Order {
+                auction: row.auction,
+                input: row.input as u8,
+                slot: row.slot,
+                version: (!bidder.forgetful).then_some(row.version),
+                value: workload.json(row),
+            });
+        }
+        bidders.into_values().collect()
+    }
+
+    /// Ends once the last window has been read and every sheet has a fate.
+    pub async fn run(&self, host: Host, cluster: Cluster, history: &History) -> Result<(), Error> {
+        let client = self.start(&host, cluster, history).await?;
+        let unread = client.first_unread().unwrap_or(Window::first(self.exchange.id));
+        // A crash can fall between a sheet's sync and our hearing of it.
+        for round in unread.round..self.exchange.workload.rounds {
+            client.sheets(round).await?.into_iter().for_each(|progress| history.sent(progress.sheet));
+        }
+        let windows = self.exchange.windows().filter(|window| *window >= unread);
+        let mut results =
+            stream::iter(windows).map(|window| self.take_part(&host, &client, window)).buffered(3);
+        while let Some(published) = results.next().await {
+            let published = published?;
+            history.read(self.party, published.clone());
+            client.mark_read(&published.head.statement).await?;
+        }
+        Ok(())
+    }
+
+    async fn start(&self, host: &Host, cluster: Cluster, history: &History) -> Result<Client, Error> {
+        let Exchange { program, engine, keys, .. } = &*self.exchange;
+        let history = history.clone();
+        let config = Config {
+            engine: Some(engine.clone()),
+            observer: Some(Arc::new(move |_, event| history.observe(event))),
+            ..Config::new(cluster, program.name.clone(), keys[&self.party].clone())
+        };
+        loop {
+            match Client::start(host.clone(), config.clone()).await {
+                Err(Error::Unknown) => tracing::info!(path = "bidder-not-known-yet"),
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn take_part(&self, host: &Host, client: &Client, window: Window) -> Result<Published, Error> {
+        let send = async |(moment, orders): (&Time, &Vec<Order>)| {
+            host.sleep_until(*moment).await;
+            let tickets = client.submit(window, orders.clone()).await?;
+            try_join_all(tickets.into_iter().map(Ticket::verdict)).await
+        };
+        let sending = try_join_all(self.agenda.get(&window).into_iter().flatten().map(send));
+        let (_, published) = futures::future::try_join(sending, client.results(window, &self.focus)).await?;
+        Ok(published)
+    }
+}
+
+/// Half of all sheets race the close, and some of those are late.
+fn draw_moment(close: Time, schedule: Schedule, random: &mut Rng) -> Time {
+    match random.random_range(0..8) {
+        0 => close + some_millis(1, 500, random),
+        1..4 => close - some_millis(1, 500, random),
+        _ => close - random.random_range(Default::default()..schedule.period),
+    }
+}

@@ -1,0 +1,175 @@
+//! The machines of a simulation, and the real code that boots on each.
+
+use super::{bidder::Bidder, history::History, scenario::Scenario, wiretap::Wiretap};
+use crate::intercept::{Identity, Interceptor};
+use bulkhead_client::Admin;
+use bulkhead_harness::local::Node;
+use bulkhead_host::Host;
+use bulkhead_primitives::{OperatorId, SecretKey};
+use bulkhead_protocol::{
+    admin::{Phase, Status},
+    genesis::{Cluster as Contacts, Contact},
+};
+use bulkhead_simulator::{Machine, World};
+use parking_lot::Mutex;
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+pub struct Cluster {
+    pub world: World,
+    pub scenario: Scenario,
+    pub contacts: Contacts,
+    pub admin: Admin,
+    pub history: History,
+    wiretap: Wiretap,
+    keys: Vec<SecretKey>,
+    admin_key: SecretKey,
+    pub bidders: Mutex<Vec<Arc<Bidder>>>,
+    /// The machines of the bidders that have read every result.
+    finished: Arc<Mutex<BTreeSet<String>>>,
+}
+
+/// Something that runs on a machine of its own.
+#[derive(Clone)]
+pub enum Member {
+    Node(Node),
+    Bidder(Arc<Bidder>),
+}
+
+impl Member {
+    pub fn name(&self) -> String {
+        match self {
+            Self::Node(node) => node.to_string(),
+            Self::Bidder(bidder) => {
+                let Bidder { exchange, party, .. } = &**bidder;
+                format!("{}/{}", exchange.program.name, exchange.workload.interface.party_name(*party))
+            }
+        }
+    }
+}
+
+fn address(operator: OperatorId, worker: Option<u16>) -> String {
+    format!("{}:1", Node { operator, worker })
+}
+
+impl Cluster {
+    /// Boots every operator.
+    pub fn found(world: World, scenario: Scenario) -> anyhow::Result<Self> {
+        let random = &mut world.rng();
+        let keys: Vec<_> = scenario.committee.operators().map(|_| SecretKey::generate(random)).collect();
+        let contact = |(operator, key): (OperatorId, &SecretKey)| Contact {
+            key: key.public().clone(),
+            control: address(operator, None),
+            gateways: (0..scenario.workers).map(|worker| address(operator, Some(worker))).collect(),
+        };
+        let contacts =
+            Contacts { operators: scenario.committee.operators().zip(&keys).map(contact).collect() };
+        let (admin_key, history) = (SecretKey::generate(random), History::default());
+        let admin = Admin::of_all(&world.host(), &contacts, &admin_key)?;
+        world.set_weather(scenario.weather.clone());
+        let (wiretap, bidders, finished) = (Wiretap::new(history.clone()), Mutex::default(), Arc::default());
+        let cluster =
+            Self { world, scenario, contacts, admin, history, wiretap, keys, admin_key, bidders, finished };
+        cluster.members().iter().for_each(|member| cluster.boot(member));
+        Ok(cluster)
+    }
+
+    pub fn nodes_of(&self, operator: OperatorId) -> impl Iterator<Item = Node> + use<> {
+        let workers = (0..self.scenario.workers).map(Some);
+        [None].into_iter().chain(workers).map(move |worker| Node { operator, worker })
+    }
+
+    pub fn nodes(&self) -> impl Iterator<Item = Node> {
+        self.scenario.committee.operators().flat_map(|operator| self.nodes_of(operator))
+    }
+
+    pub fn members(&self) -> Vec<Member> {
+        let bidders = self.bidders.lock().clone();
+        self.nodes().map(Member::Node).chain(bidders.into_iter().map(Member::Bidder)).collect()
+    }
+
+    pub fn machine(&self, member: &Member) -> Machine {
+        self.world.machine(&member.name())
+    }
+
+    pub fn join(&self, bidder: Bidder) {
+        let bidder = Arc::new(bidder);
+        self.bidders.lock().push(bidder.clone());
+        self.boot(&Member::Bidder(bidder));
+    }
+
+    /// Starts a process. Only a failed disk is a reason for it to stop.
+    pub fn boot(&self, member: &Member) {
+        let machine = self.machine(member);
+        machine.set_flush_time_max(self.scenario.flush_time_max);
+        let (host, history) = (machine.boot(), self.history.clone());
+        let process = match member {
+            Member::Node(node) => self.node(&host, *node),
+            Member::Bidder(bidder) => self.bidder(&host, bidder.clone(), member.name()),
+        };
+        host.spawn(async move {
+            if let Err(error) = process.await {
+                if !machine.has_refused_a_write() {
+                    history.accuse(format!("{} stopped: {error:#}", machine.name()));
+                }
+                machine.crash();
+            }
+        })
+        .detach();
+    }
+
+    fn node(&self, host: &Host, Node { operator, worker }: Node) -> Process {
+        let (key, policy, cluster) =
+            (self.keys[operator.index()].clone(), self.scenario.policy, self.contacts.clone());
+        let identity = Identity { cluster: cluster.clone(), key: key.clone(), is_worker: worker.is_some() };
+        let (interceptor, host) = Interceptor::wrap(host, identity).expect("the key is an operator's");
+        interceptor.set_meddlers(match self.scenario.cheats.get(&operator) {
+            Some(cheats) => cheats.iter().map(|cheat| cheat.meddler()).collect(),
+            None => vec![self.wiretap.on(Node { operator, worker })],
+        });
+        let (control, listen) = (address(operator, None), address(operator, worker));
+        if worker.is_some() {
+            let (address, cold, grace) = (listen.clone(), policy.cold, policy.grace());
+            let config = bulkhead_worker::Config { control, listen, address, cold, grace };
+            return Box::pin(async { match bulkhead_worker::run(host, config, key).await? {} });
+        }
+        let (admin, workers) =
+            (self.admin_key.public().clone(), cluster.operators[operator.index()].gateways.clone());
+        let config = bulkhead_control::Config { cluster, listen, admin, workers, policy };
+        Box::pin(async { match bulkhead_control::run(host, config, key).await? {} })
+    }
+
+    fn bidder(&self, host: &Host, bidder: Arc<Bidder>, name: String) -> Process {
+        let (host, contacts) = (host.clone(), self.contacts.clone());
+        let (history, finished) = (self.history.clone(), self.finished.clone());
+        Box::pin(async move {
+            bidder.run(host, contacts, &history).await?;
+            finished.lock().insert(name);
+            Ok(())
+        })
+    }
+
+    pub fn has_finished(&self, member: &Member) -> bool {
+        self.finished.lock().contains(&member.name())
+    }
+
+    pub fn unfinished_bidders(&self) -> Vec<String> {
+        let bidders = self.members().into_iter().filter(|member| matches!(member, Member::Bidder(_)));
+        bidders.filter(|member| !self.has_finished(member)).map(|member| member.name()).collect()
+    }
+
+    pub async fn status(&self, operator: OperatorId) -> Option<Status> {
+        self.admin.statuses(Duration::from_millis(300)).await.remove(&operator)
+    }
+
+    /// Whether every running process of an honest operator has caught up, by its own account.
+    pub async fn has_rejoined(&self, operator: OperatorId) -> bool {
+        let status = self.status(operator).await.unwrap_or_default();
+        let deployed = self.scenario.exchanges.iter().take(status.deployments.len());
+        let mut shards = deployed.flat_map(|it| (0..it.program.shards).map(|index| (it.id, index)));
+        let running = || self.nodes_of(operator).filter(|node| self.machine(&Member::Node(*node)).is_up());
+        status.phase == Phase::Ready
+            && shards.all(|shard| running().any(|node| self.wiretap.is_serving(node, shard)))
+    }
+}
+
+type Process = futures::future::BoxFuture<'static, anyhow::Result<()>>;

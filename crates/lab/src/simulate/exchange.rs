@@ -1,0 +1,144 @@
+//! One deployment in a simulation: its program, its bidders and what they will send.
+
+use super::scenario::{Size, pick};
+use anyhow::Context;
+use bulkhead_client::Admin;
+use bulkhead_compiler::Options;
+use bulkhead_engine::Engine;
+use bulkhead_host::{Host, Rng};
+use bulkhead_language::ir;
+use bulkhead_primitives::{Committee, DeploymentId, Party, SecretKey, Shard, Window};
+use bulkhead_protocol::motion::{Bidder, Change, Motion, Program, Schedule};
+use bulkhead_sharing::Shape;
+use bulkhead_workload::{Arbitrary, Tidewater, Workload};
+use rand::RngExt;
+use std::{collections::BTreeMap, fmt, sync::Arc, time::Duration};
+
+macro_rules! examples {
+    ($($name:literal),*) => {
+        [$(($name, include_str!(concat!("../../../../examples/", $name, ".bh")))),*]
+    };
+}
+
+const EXAMPLES: [(&str, &str); 4] = examples!["lane", "capacity", "market", "tender"];
+const TIDEWATER_RULES: [(&str, &str); 4] = examples!["lane", "capacity", "market", "tender"];
+
+pub struct Exchange {
+    pub id: DeploymentId,
+    pub program: Program,
+    pub engine: Engine,
+    /// The program as it was written, for the oracle. The compiler has had no hand in it.
+    pub central: ir::Program,
+    pub workload: Workload,
+    pub keys: BTreeMap<Party, SecretKey>,
+    /// From one close to the next.
+    pub period: Duration,
+}
+
+impl Exchange {
+    pub fn draw(
+        id: DeploymentId,
+        committee: Committee,
+        size: Size,
+        random: &mut Rng,
+    ) -> anyhow::Result<Self> {
+        let (name, source) = pick(if size == Size::Small { &EXAMPLES[..] } else { &TIDEWATER_RULES }, random);
+        let source = match committee {
+            Committee::Seven => source.into(),
+            Committee::Four => source.replace("committee 7 tolerating 2", "committee 4 tolerating 1"),
+        };
+        let compiled = bulkhead_compiler::compile(&source, Options::default());
+        let engine =
+            Engine::new(Arc::new(compiled.ok().with_context(|| format!("{name} does not compile"))?));
+        let shape =
+            Shape::new(random.random_range(1..=2), random.random_range(0..=3)).context("no such shape")?;
+        let shards = pick(&[1, 1, 2, 3], random);
+        let program = bulkhead_deployment::describe(&format!("{name}-{id}"), &source, &engine, shards, shape);
+        let central = bulkhead_language::lower(&source).ok().context("an example does not compile")?;
+        let workload = draw_workload(&central, size, random)?;
+        let keys = workload.parties().map(|party| (party, SecretKey::generate(random))).collect();
+        let period = Duration::from_millis(random.random_range(2_000..8_000));
+        Ok(Self { id, program, engine, central, workload, keys, period })
+    }
+
+    /// Those that the workload covers. The cluster goes on with empty ones after them.
+    pub fn windows(&self) -> impl Iterator<Item = Window> + Clone + use<> {
+        let (stages, rounds) = (self.program.form.stages, self.workload.rounds);
+        std::iter::successors(Some(Window::first(self.id)), move |window| Some(window.next(stages)))
+            .take_while(move |window| window.round < rounds)
+    }
+
+    pub fn shards(&self) -> impl Iterator<Item = Shard> + use<> {
+        let shards = self.program.shards;
+        self.windows().flat_map(move |window| (0..shards).map(move |index| window.shard(index)))
+    }
+
+    /// Deploys the program, admits the bidders and lists every round's auctions. No window closes yet.
+    pub async fn deploy(&self, admin: &Admin) -> anyhow::Result<()> {
+        let (deployment, program) = (self.id, Box::new(self.program.clone()));
+        self.enact(admin, 0, Change::Deploy { program, schedule: Schedule::BY_HAND }).await?;
+        let bidder = |(party, key): (&Party, &SecretKey)| Bidder {
+            party: *party,
+            key: key.public().clone(),
+            quota_bytes: 1 << 20,
+        };
+        let admission = Change::Admit { deployment, bidders: self.keys.iter().map(bidder).collect() };
+        let listings = (0..self.workload.rounds).map(|round| {
+            let parameters = self.workload.listings(round).iter().map(|it| it.parameters.clone()).collect();
+            Change::List { deployment, round, first: 0, parameters }
+        });
+        let motions =
+            (2..).zip(listings.chain([admission])).map(|(serial, change)| self.enact(admin, serial, change));
+        futures::future::try_join_all(motions).await.map(drop)
+    }
+
+    /// Sets the windows closing by the clock.
+    pub async fn open(&self, admin: &Admin, host: &Host) -> anyhow::Result<Schedule> {
+        let schedule = Schedule {
+            round: 0,
+            close: host.now() + self.period + Duration::from_secs(1),
+            period: self.period,
+        };
+        self.enact(admin, 1, Change::Reschedule { deployment: self.id, schedule }).await?;
+        Ok(schedule)
+    }
+
+    async fn enact(&self, admin: &Admin, serial: u64, change: Change) -> anyhow::Result<()> {
+        Ok(admin.enact(Motion { serial: u64::from(self.id) << 32 | serial, change }).await?)
+    }
+}
+
+fn draw_workload(central: &ir::Program, size: Size, random: &mut Rng) -> anyhow::Result<Workload> {
+    let (seed, equivocate) = (random.random(), pick(&[0.0, 0.0, 0.05], random));
+    Ok(match size {
+        Size::Small => Arbitrary {
+            rounds: pick(&[3, 3, 3, 4, 7], random),
+            auctions: random.random_range(1..=6),
+            members: random.random_range(2..=3),
+            equivocate,
+            seed,
+            ..Arbitrary::default()
+        }
+        .generate(&central.interface),
+        Size::AllBidders => Tidewater {
+            rounds: 3,
+            auctions: 600,
+            bids: 6,
+            equivocate: equivocate / 10.0,
+            seed,
+            ..Tidewater::default()
+        }
+        .generate(&central.interface)?,
+    })
+}
+
+impl fmt::Display for Exchange {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let Self { program: Program { name, shards, .. }, workload, keys, period, .. } = self;
+        let (rounds, bids, bidders) = (workload.rounds, workload.rows.len(), keys.len());
+        write!(
+            f,
+            "{name}: {rounds} rounds of {period:?} a stage, {shards} shards, {bids} bids from {bidders} bidders"
+        )
+    }
+}

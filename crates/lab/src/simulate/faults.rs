@@ -1,0 +1,348 @@
+//! Faults, drawn at random and kept within the fault model.
+//!
+//! Any number of machines may be down, paused or cut off. But only t operators at a time may be *faulty*:
+//! those that cheat, and those that have lost a disk and not yet rejoined. Two more kinds of trouble use up
+//! the same allowance, since beyond it nobody promises progress: an operator that is gone for good, and one
+//! that restarts in a cluster that has turned the grace period off.
+
+use super::{
+    cluster::{Cluster, Member},
+    scenario::{draw_weather, pick, some_millis},
+};
+use bulkhead_host::Rng;
+use bulkhead_primitives::{OperatorId, Time};
+use bulkhead_simulator::{DiskImage, Machine, Weather};
+use futures::{StreamExt, stream::FuturesUnordered};
+use rand::{
+    RngExt,
+    seq::{IndexedRandom, IteratorRandom},
+};
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+const BACKUP_GAP: Duration = Duration::from_millis(1_500);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Fault {
+    Crash,
+    /// Every operator crashes at once.
+    PowerCut,
+    /// An operator never comes back.
+    Death,
+    FullDisk,
+    OldDisk,
+    EmptyDisk,
+    Pause,
+    Skew,
+    /// Some machines can reach nobody else.
+    Isolation,
+    /// The operators fall into two sides.
+    Partition,
+    OneWayCut,
+    /// All that some machines send is up to seconds late.
+    Slowness,
+    Storm,
+}
+
+impl Fault {
+    pub const ALL: [Self; 13] = [
+        Self::Crash,
+        Self::PowerCut,
+        Self::Death,
+        Self::FullDisk,
+        Self::OldDisk,
+        Self::EmptyDisk,
+        Self::Pause,
+        Self::Skew,
+        Self::Isolation,
+        Self::Partition,
+        Self::OneWayCut,
+        Self::Slowness,
+        Self::Storm,
+    ];
+}
+
+pub struct Saboteur<'a> {
+    cluster: &'a Cluster,
+    state: RefCell<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// The machines that a fault holds down or paused.
+    seized: BTreeSet<String>,
+    /// For each faulty operator, how many reasons there are.
+    faulty: BTreeMap<OperatorId, u32>,
+    /// Those that are dead, or that may have gone on from an old disk.
+    faulty_for_good: BTreeSet<OperatorId>,
+    backups: BTreeMap<String, Vec<DiskImage>>,
+    /// Faults like to strike about these moments.
+    closes: Vec<Time>,
+    /// Set once it is known.
+    end: Option<Time>,
+}
+
+impl<'a> Saboteur<'a> {
+    pub fn new(cluster: &'a Cluster) -> Self {
+        let faulty = cluster.scenario.cheats.keys().map(|&operator| (operator, 1)).collect();
+        Self { cluster, state: RefCell::new(State { faulty, ..State::default() }) }
+    }
+
+    /// Faults go on until a little after the last of these.
+    pub fn learn_closes(&self, closes: Vec<Time>) {
+        let mut state = self.state.borrow_mut();
+        state.end = closes.iter().max().map(|last| *last + Duration::from_secs(1));
+        state.closes = closes;
+    }
+
+    /// The operators that neither cheat, nor are dead, nor may have lost data without knowing.
+    pub fn sound_operators(&self) -> Vec<OperatorId> {
+        let (scenario, state) = (&self.cluster.scenario, self.state.borrow());
+        let is_sound =
+            |it: &OperatorId| !scenario.cheats.contains_key(it) && !state.faulty_for_good.contains(it);
+        scenario.committee.operators().filter(is_sound).collect()
+    }
+
+    /// Strikes until the end, or for `span_max`. Returns once every fault has passed and all have rejoined.
+    pub async fn run(&self, span_max: Duration) {
+        let Cluster { world, scenario, .. } = self.cluster;
+        let (random, give_up) = (&mut world.rng(), world.now() + span_max);
+        let (mut strikes, mut last_backup) = (FuturesUnordered::new(), Time::default());
+        while world.now() < { self.state.borrow().end.unwrap_or(give_up) } {
+            if world.now() > last_backup + BACKUP_GAP && scenario.faults.contains(&Fault::OldDisk) {
+                last_backup = world.now();
+                self.back_up();
+            }
+            let mut pause = world.sleep(random.random_range(Duration::ZERO..2 * scenario.fault_gap));
+            while tokio::select! { biased; () = &mut pause => false, Some(_) = strikes.next() => true } {}
+            strikes.extend(scenario.faults.choose(random).map(|&fault| self.strike(fault)));
+        }
+        while strikes.next().await.is_some() {}
+    }
+
+    fn back_up(&self) {
+        for member in self.cluster.nodes().map(Member::Node) {
+            let image = self.cluster.machine(&member).image();
+            self.state.borrow_mut().backups.entry(member.name()).or_default().push(image);
+        }
+    }
+
+    /// `None` if the fault cannot be had just now.
+    async fn strike(&self, fault: Fault) -> Option<()> {
+        let (world, random) = (&self.cluster.world, &mut self.cluster.world.rng());
+        // A window is sealed, cleared and published within a fraction of a second, which chance alone would miss.
+        let next_close =
+            self.state.borrow().closes.iter().copied().filter(|close| *close > world.now()).min();
+        if let Some(close) = next_close.filter(|_| random.random_bool(0.4)) {
+            world.host().sleep_until(close - Duration::from_millis(30) + some_millis(16, 600, random)).await;
+        }
+        let (victims, span) = (self.draw_victims(fault, random), some_millis(32, 8_000, random));
+        let machines: Vec<_> = victims.iter().map(|member| self.cluster.machine(member)).collect();
+        match fault {
+            Fault::Crash
+            | Fault::PowerCut
+            | Fault::Death
+            | Fault::FullDisk
+            | Fault::OldDisk
+            | Fault::EmptyDisk => {
+                return self.restart(fault, &victims, span, random).await;
+            }
+            Fault::Pause => {
+                self.seize(&victims)?;
+                self.hold(fault, &machines, span, Machine::pause, Machine::resume).await;
+                self.release(&victims);
+            }
+            Fault::Skew => {
+                let millis = some_millis(4, 4_000, random).as_millis() as i64 * pick(&[-1, 1], random);
+                self.hold(
+                    fault,
+                    &machines,
+                    4 * span,
+                    |it| it.set_skew_millis(millis),
+                    |it| it.set_skew_millis(0),
+                )
+                .await;
+            }
+            Fault::Slowness | Fault::Storm => {
+                let slow =
+                    Weather { delay: Duration::ZERO..some_millis(100, 4_000, random), ..Weather::CALM };
+                let weather = Some(if fault == Fault::Storm { draw_weather(0.4, random) } else { slow });
+                self.hold(
+                    fault,
+                    &machines,
+                    span,
+                    |it| it.set_weather(weather.clone()),
+                    |it| it.set_weather(None),
+                )
+                .await;
+            }
+            Fault::Isolation | Fault::Partition | Fault::OneWayCut => {
+                let cuts = self.draw_cuts(fault, &machines, random);
+                cuts.iter().for_each(|(from, to)| world.cut(from, to));
+                self.hold(fault, &machines, span, |_| (), |_| ()).await;
+                cuts.iter().for_each(|(from, to)| world.mend(from, to));
+            }
+        }
+        Some(())
+    }
+
+    async fn hold(
+        &self,
+        fault: Fault,
+        machines: &[Machine],
+        span: Duration,
+        start: impl Fn(&Machine),
+        end: impl Fn(&Machine),
+    ) {
+        let names: Vec<_> = machines.iter().map(Machine::name).take(16).collect();
+        tracing::info!(path = format!("fault: {fault:?}"), ?span, ?names);
+        machines.iter().for_each(start);
+        self.cluster.world.sleep(span).await;
+        machines.iter().for_each(end);
+    }
+
+    /// One bidder, one process of an operator, or one or more whole operators.
+    fn draw_victims(&self, fault: Fault, random: &mut Rng) -> Vec<Member> {
+        let committee = self.cluster.scenario.committee;
+        let spares_bidders = matches!(fault, Fault::Death | Fault::OldDisk);
+        let operators = match (fault, random.random_range(0..6)) {
+            (Fault::PowerCut, _) | (Fault::Storm, 0..3) => committee.size(),
+            (Fault::Partition, _) => random.random_range(1..=committee.size() / 2),
+            (_, 0) if !spares_bidders => {
+                return self
+                    .cluster
+                    .bidders
+                    .lock()
+                    .choose(random)
+                    .cloned()
+                    .map(Member::Bidder)
+                    .into_iter()
+                    .collect();
+            }
+            (Fault::Death, _) | (_, 0..3) => 1,
+            _ => return self.cluster.nodes().choose(random).map(Member::Node).into_iter().collect(),
+        };
+        let operators = committee.operators().sample(random, operators);
+        operators.into_iter().flat_map(|operator| self.cluster.nodes_of(operator)).map(Member::Node).collect()
+    }
+
+    fn draw_cuts(&self, fault: Fault, inside: &[Machine], random: &mut Rng) -> Vec<(Machine, Machine)> {
+        let mut outside = self.cluster.members();
+        // Bidders reach both sides of a partition.
+        outside.retain(|member| fault != Fault::Partition || matches!(member, Member::Node(_)));
+        outside.retain(|member| inside.iter().all(|machine| machine.name() != member.name()));
+        let (outward, inward) = match fault {
+            Fault::OneWayCut => pick(&[(true, false), (false, true)], random),
+            _ => (true, true),
+        };
+        let mut cuts = Vec::new();
+        for far in outside.iter().map(|member| self.cluster.machine(member)) {
+            if fault != Fault::OneWayCut || random.random_bool(0.7) {
+                cuts.extend(inside.iter().filter(|_| outward).map(|near| (near.clone(), far.clone())));
+                cuts.extend(inside.iter().filter(|_| inward).map(|near| (far.clone(), near.clone())));
+            }
+        }
+        cuts
+    }
+
+    async fn restart(
+        &self,
+        fault: Fault,
+        victims: &[Member],
+        span: Duration,
+        random: &mut Rng,
+    ) -> Option<()> {
+        let cluster = self.cluster;
+        let mut victims = victims.to_vec();
+        victims.retain(|member| self.may_suffer(member, fault));
+        let (operators, grace) = (operators_of(&victims), cluster.scenario.policy.grace);
+        let is_faulty = !grace || matches!(fault, Fault::Death | Fault::OldDisk | Fault::EmptyDisk);
+        if victims.is_empty() || (is_faulty && !self.make_faulty(&operators)) {
+            return None;
+        }
+        self.seize(&victims)?;
+        let machines: Vec<_> = victims.iter().map(|member| cluster.machine(member)).collect();
+        let age = random.random_range(0..4);
+        let harm = |machine: &Machine| match fault {
+            Fault::FullDisk => machine.set_disk_full(true),
+            Fault::EmptyDisk => machine.wipe(),
+            Fault::OldDisk => machine.restore(&self.backup(machine, age)),
+            _ => machine.crash(),
+        };
+        self.hold(fault, &machines, span, harm, |machine| machine.set_disk_full(false)).await;
+        if fault == Fault::Death {
+            self.state.borrow_mut().faulty_for_good.extend(operators);
+            return Some(());
+        }
+        let fallen = victims.iter().zip(&machines).filter(|(_, it)| !it.is_up() || it.has_refused_a_write());
+        fallen.for_each(|(member, _)| cluster.boot(member));
+        self.release(&victims);
+        if fault == Fault::OldDisk && grace {
+            self.state.borrow_mut().faulty_for_good.extend(operators);
+        } else if is_faulty {
+            self.await_rejoining(operators).await;
+        }
+        Some(())
+    }
+
+    fn may_suffer(&self, member: &Member, fault: Fault) -> bool {
+        let state = self.state.borrow();
+        let is_free = !state.seized.contains(&member.name());
+        is_free
+            && match member {
+                Member::Bidder(bidder) => {
+                    !self.cluster.has_finished(member) && (bidder.forgetful || fault != Fault::EmptyDisk)
+                }
+                // The first ceremony needs everybody.
+                Member::Node(_) => fault != Fault::Death || state.end.is_some(),
+            }
+    }
+
+    fn backup(&self, machine: &Machine, age: usize) -> DiskImage {
+        let state = self.state.borrow();
+        let backups = state.backups.get(machine.name()).map_or(&[][..], Vec::as_slice);
+        backups.iter().nth_back(age * age).or(backups.first()).cloned().unwrap_or_default()
+    }
+
+    /// False if that would make too many.
+    fn make_faulty(&self, operators: &BTreeSet<OperatorId>) -> bool {
+        let faulty = &mut self.state.borrow_mut().faulty;
+        let newly = operators.iter().filter(|operator| !faulty.contains_key(operator)).count();
+        let fits = faulty.len() + newly <= self.cluster.scenario.committee.faults();
+        operators.iter().filter(|_| fits).for_each(|operator| *faulty.entry(*operator).or_default() += 1);
+        fits
+    }
+
+    async fn await_rejoining(&self, operators: BTreeSet<OperatorId>) {
+        for operator in operators {
+            while self.sound_operators().contains(&operator) && !self.cluster.has_rejoined(operator).await {
+                self.cluster.world.sleep(Duration::from_millis(200)).await;
+            }
+            let faulty = &mut self.state.borrow_mut().faulty;
+            faulty.entry(operator).and_modify(|reasons| *reasons -= 1);
+            faulty.retain(|_, reasons| *reasons > 0);
+        }
+    }
+
+    /// `None` if another fault has one of them.
+    fn seize(&self, members: &[Member]) -> Option<()> {
+        let seized = &mut self.state.borrow_mut().seized;
+        let are_free = members.iter().all(|member| !seized.contains(&member.name()));
+        are_free.then(|| seized.extend(members.iter().map(Member::name)))
+    }
+
+    fn release(&self, members: &[Member]) {
+        self.state.borrow_mut().seized.retain(|name| members.iter().all(|member| member.name() != *name));
+    }
+}
+
+fn operators_of(members: &[Member]) -> BTreeSet<OperatorId> {
+    let operator = |member: &Member| match member {
+        Member::Node(node) => Some(node.operator),
+        Member::Bidder(_) => None,
+    };
+    members.iter().filter_map(operator).collect()
+}

@@ -1,0 +1,72 @@
+//! What the bidders sent and got back, and any promise that was seen to break on the way.
+
+use bulkhead_client::{Event, Fate, Filled, Published};
+use bulkhead_primitives::{Party, Window};
+use bulkhead_protocol::sheet::SheetId;
+use parking_lot::{Mutex, MutexGuard};
+use std::{collections::BTreeMap, sync::Arc};
+use tokio::sync::Notify;
+
+/// Clones share everything. It outlives every crash.
+#[derive(Clone, Default)]
+pub struct History(Arc<(Mutex<Facts>, Notify)>);
+
+#[derive(Default)]
+pub struct Facts {
+    pub sheets: BTreeMap<SheetId, Arc<Filled>>,
+    pub fates: BTreeMap<SheetId, Fate>,
+    /// Each bidder's verified and decrypted view of each window.
+    pub results: BTreeMap<(Window, Party), Published>,
+    broken: Option<String>,
+}
+
+impl History {
+    pub fn facts(&self) -> MutexGuard<'_, Facts> {
+        self.0.0.lock()
+    }
+
+    /// Fails the simulation.
+    pub fn accuse(&self, what: String) {
+        tracing::error!("{what}");
+        self.facts().broken.get_or_insert(what);
+        self.0.1.notify_one();
+    }
+
+    /// Waits for the first accusation.
+    pub async fn broken(&self) -> String {
+        self.0.1.notified().await;
+        self.facts().broken.clone().unwrap_or_default()
+    }
+
+    pub fn observe(&self, event: Event) {
+        match event {
+            Event::Sent(sheet) => self.sent(sheet),
+            Event::Settled { sheet, fate } => self.settled(sheet.id, fate),
+            _ => {}
+        }
+    }
+
+    pub fn sent(&self, sheet: Arc<Filled>) {
+        self.facts().sheets.entry(sheet.id).or_insert(sheet);
+    }
+
+    fn settled(&self, sheet: SheetId, fate: Fate) {
+        if fate == Fate::Forgotten {
+            return tracing::info!(path = "sheet-fate-forgotten");
+        }
+        let earlier = self.facts().fates.insert(sheet, fate);
+        if earlier.is_some_and(|earlier| (earlier == Fate::Saved) != (fate == Fate::Saved)) {
+            self.accuse(format!("sheet {sheet} was first {earlier:?}, then {fate:?}"));
+        }
+    }
+
+    pub fn read(&self, party: Party, published: Published) {
+        let window = published.head.statement.window;
+        let earlier = self.facts().results.insert((window, party), published.clone());
+        if earlier.is_some_and(|it| {
+            it.head.statement != published.head.statement || it.results != published.results
+        }) {
+            self.accuse(format!("{party:?} read {window} twice, and got two results"));
+        }
+    }
+}

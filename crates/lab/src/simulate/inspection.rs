@@ -1,0 +1,72 @@
+//! Fetches the public record as an outsider would, and believes only what verifies.
+
+use super::exchange::Exchange;
+use anyhow::{Context, Result};
+use bulkhead_client::Admin;
+use bulkhead_host::{Dial, Event, Host, Limits};
+use bulkhead_log::{Final, Verifier};
+use bulkhead_primitives::{Shard, codec};
+use bulkhead_protocol::{
+    bidder::{Reply, Request},
+    genesis::Contact,
+    ledger::Ledger,
+    record::{PIECE_BYTES, Record},
+    sheet::SheetId,
+};
+use std::{collections::BTreeMap, time::Duration};
+
+const LIMITS: Limits = Limits { frame_bytes: 4 * PIECE_BYTES, queue_bytes: 4 * PIECE_BYTES };
+const ASK_AGAIN: Duration = Duration::from_millis(500);
+
+pub async fn ledger(admin: &Admin) -> Result<Ledger> {
+    let mut ledger = Ledger::new(admin.genesis().await.statement).context("the genesis is malformed")?;
+    let mut verifier = Verifier::new(ledger.roster());
+    let take = |encoded: &bytes::Bytes| {
+        let next: Final = codec::decode(encoded).ok()?;
+        verifier.extend(&next).ok()?;
+        for entry in next.entries().filter_map(|entry| codec::decode(entry).ok()) {
+            ledger.apply(&entry).ok();
+        }
+        Some(next.view())
+    };
+    admin.read_log(take).await;
+    Ok(ledger)
+}
+
+/// Every shard's record, from one operator. Waits for as long as it lacks one.
+pub async fn records(
+    host: &Host,
+    contact: &Contact,
+    exchange: &Exchange,
+    ledger: &Ledger,
+) -> Result<BTreeMap<Shard, (Record, Vec<SheetId>)>> {
+    let (sender, mut events) = host.dial(Dial {
+        address: contact.gateways.first().context("an operator has no gateway")?.clone(),
+        key: exchange.keys.values().next().context("there are no bidders")?.clone(),
+        peer: contact.key.clone(),
+        limits: LIMITS,
+        greeting: Some(codec::encode(&Request::Hello { deployment: exchange.program.name.clone() })),
+    });
+    let mut records = BTreeMap::new();
+    for shard in exchange.shards() {
+        let (mut bytes, mut piece, mut pieces) = (Vec::new(), 0, 1);
+        while piece < pieces {
+            sender.send(codec::encode(&Request::Record { shard, piece }));
+            while let Some(event) = host.timeout(ASK_AGAIN, events.recv()).await {
+                if let Event::Frame(frame) = event
+                    && let Ok(Reply::Record(got)) = codec::decode(&frame)
+                    && (got.shard, got.number) == (shard, piece)
+                {
+                    bytes.extend_from_slice(&got.bytes);
+                    (piece, pieces) = (piece + 1, got.of);
+                    break;
+                }
+            }
+        }
+        let record: Record = codec::decode(&bytes)?;
+        let sheets =
+            record.verify(ledger, &mut host.rng()).with_context(|| format!("the record of {shard}"))?;
+        records.insert(shard, (record, sheets));
+    }
+    Ok(records)
+}

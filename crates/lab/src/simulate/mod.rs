@@ -1,0 +1,153 @@
+//! The real control nodes, workers and clients in the seeded simulator, with every promise checked.
+//!
+//! A seed draws a `scenario`. Its `cluster` is founded, deploys each `exchange`, and clears at least three
+//! rounds for its `bidder`s while `faults` strike. Then the faults stop, though cheaters go on and the dead
+//! stay dead, and all must finish. What can be seen to go wrong at once is caught by the `wiretap` and the
+//! `history`. The rest of the `promises` are checked after an `inspection` of the public record.
+
+mod bidder;
+mod cluster;
+pub mod command;
+mod exchange;
+mod faults;
+mod history;
+mod inspection;
+mod promises;
+mod scenario;
+mod wiretap;
+
+pub use scenario::Size;
+
+use anyhow::{Context, Result, anyhow};
+use bidder::Bidder;
+use bulkhead_client::Fate;
+use bulkhead_primitives::{OperatorId, Time};
+use bulkhead_simulator::Simulation;
+use cluster::Cluster;
+use faults::Saboteur;
+use futures::future::join;
+use promises::Aftermath;
+use rand::seq::IndexedRandom;
+use scenario::Scenario;
+use std::{collections::BTreeMap, time::Duration};
+
+/// How long faults go on if they keep the programs from ever being deployed.
+const FOUNDING_TROUBLE_MAX: Duration = Duration::from_secs(30);
+/// How long all may take. Faults have ended by half of this.
+const TIME_MAX: Duration = Duration::from_secs(360);
+const INSPECTION_TIME_MAX: Duration = Duration::from_secs(120);
+
+/// What came of a seed that kept every promise.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Passed {
+    /// The same for the same seed and code.
+    pub fingerprint: u64,
+    pub elapsed: Duration,
+    /// How often each fault struck and each path was taken.
+    pub paths: BTreeMap<String, u64>,
+}
+
+/// # Panics
+/// If the code under test does, other than for a full disk.
+pub fn simulate(seed: u64, size: Size) -> Result<Passed> {
+    let scenario = Scenario::draw(seed, size)?;
+    let description = scenario.to_string();
+    let outcome = Simulation::new(seed).run(|world| async move {
+        tracing::info!("{scenario}");
+        let cluster = Cluster::found(world.clone(), scenario)?;
+        tokio::select! {
+            biased;
+            broken = cluster.history.broken() => return Err(anyhow!("at {:.3?}: {broken}", world.elapsed())),
+            outcome = play(&cluster) => outcome?,
+        }
+        Ok(Passed { fingerprint: world.fingerprint(), elapsed: world.elapsed(), paths: paths(&cluster) })
+    });
+    outcome.map_err(|error| anyhow!("{error:#}\n{description}"))
+}
+
+async fn play(cluster: &Cluster) -> Result<()> {
+    let (host, saboteur) = (cluster.world.host(), Saboteur::new(cluster));
+    let trade = async {
+        let founding = async { open(cluster).await.map(|closes| saboteur.learn_closes(closes)) };
+        if cluster.scenario.troubled_founding {
+            join(founding, saboteur.run(FOUNDING_TROUBLE_MAX)).await.0?;
+        } else {
+            founding.await?;
+        }
+        saboteur.run(Duration::ZERO).await;
+        tracing::info!("the faults have ended");
+        while !cluster.unfinished_bidders().is_empty() {
+            host.sleep(Duration::from_millis(100)).await;
+        }
+        for operator in saboteur.sound_operators() {
+            while !cluster.has_rejoined(operator).await {
+                host.sleep(Duration::from_millis(100)).await;
+            }
+        }
+        anyhow::Ok(())
+    };
+    match host.timeout(TIME_MAX, trade).await {
+        Some(outcome) => outcome?,
+        None => return Err(stuck(cluster).await),
+    }
+    let witness = *saboteur.sound_operators().choose(&mut host.rng()).context("no operator is sound")?;
+    let inspected = host.timeout(INSPECTION_TIME_MAX, inspect(cluster, witness)).await;
+    inspected.with_context(|| format!("{witness} does not serve the whole public record"))?
+}
+
+/// Deploys every program and starts its bidders. Gives the times at which their windows close.
+async fn open(cluster: &Cluster) -> Result<Vec<Time>> {
+    let (host, mut closes) = (cluster.world.host(), Vec::new());
+    cluster.admin.genesis().await;
+    for exchange in &cluster.scenario.exchanges {
+        exchange.deploy(&cluster.admin).await?;
+        let schedule = exchange.open(&cluster.admin, &host).await?;
+        closes
+            .extend(exchange.windows().map(|window| schedule.close_of(window, exchange.program.form.stages)));
+        Bidder::draw_all(exchange, schedule, &mut host.rng())
+            .into_iter()
+            .for_each(|bidder| cluster.join(bidder));
+    }
+    Ok(closes)
+}
+
+async fn inspect(cluster: &Cluster, witness: OperatorId) -> Result<()> {
+    let (host, contact) = (cluster.world.host(), &cluster.contacts.operators[witness.index()]);
+    let ledger = inspection::ledger(&cluster.admin).await?;
+    for exchange in &cluster.scenario.exchanges {
+        let records = inspection::records(&host, contact, exchange, &ledger).await?;
+        Aftermath { exchange, facts: &cluster.history.facts(), ledger: &ledger, records: &records }
+            .check()?;
+    }
+    promises::no_honest_operator_is_named(&ledger, |operator| cluster.scenario.cheats.contains_key(&operator))
+}
+
+async fn stuck(cluster: &Cluster) -> anyhow::Error {
+    let mut waiting = cluster.unfinished_bidders();
+    waiting.truncate(8);
+    let mut report = format!("stuck long after the last fault, with these bidders waiting: {waiting:?}");
+    for (operator, status) in cluster.admin.statuses(Duration::from_secs(5)).await {
+        let show = |window: Option<bulkhead_primitives::Window>| {
+            window.map_or("nothing".into(), |it| it.to_string())
+        };
+        report +=
+            &format!("\n{operator}: {:?}, log at {} of {}", status.phase, status.log_tip, status.log_view);
+        for deployment in &status.deployments {
+            report += &format!(", {} open, {} published", deployment.open, show(deployment.published));
+        }
+        for worker in &status.workers {
+            report += &format!(", serving {} of {}", worker.serving, worker.shards.len());
+        }
+    }
+    anyhow!(report)
+}
+
+fn paths(cluster: &Cluster) -> BTreeMap<String, u64> {
+    let mut paths = cluster.world.paths();
+    let cheats = cluster.scenario.cheats.values().flatten().map(|cheat| format!("cheat: {}", cheat.name()));
+    let facts = cluster.history.facts();
+    let fates =
+        facts.fates.values().map(|fate| if *fate == Fate::Saved { "sheet-saved" } else { "sheet-refused" });
+    cheats.chain(fates.map(String::from)).for_each(|path| *paths.entry(path).or_default() += 1);
+    paths
+}

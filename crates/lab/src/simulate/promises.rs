@@ -1,0 +1,162 @@
+//! The promises, held against what the bidders saw and against the public record, once all is over.
+//!
+//! Those that can be seen to break at once are in `wiretap` and `history`.
+
+use super::{exchange::Exchange, history::Facts};
+use anyhow::{Context, Result, bail, ensure};
+use bulkhead_client::{Ending, Fate, Filled, Opened};
+use bulkhead_language::interpreter::Verdict;
+use bulkhead_primitives::{AuctionId, Digest, OperatorId, Party, Shard, Window};
+use bulkhead_protocol::{ledger::Ledger, record::Record, results::Head, sheet::SheetId};
+use bulkhead_workload::{Line, Row, Standing, Workload, compare, evaluate};
+use std::collections::{BTreeMap, BTreeSet};
+
+pub struct Aftermath<'a> {
+    pub exchange: &'a Exchange,
+    pub facts: &'a Facts,
+    /// Made afresh from the certified log.
+    pub ledger: &'a Ledger,
+    /// Verified, each with the names of its sheets.
+    pub records: &'a BTreeMap<Shard, (Record, Vec<SheetId>)>,
+}
+
+impl Aftermath<'_> {
+    pub fn check(&self) -> Result<()> {
+        self.one_result_in_one_order()?;
+        self.inputs_are_those_of_the_log()?;
+        let agreed: BTreeSet<_> = self.records.values().flat_map(|(_, sheets)| sheets).copied().collect();
+        self.saved_means_counted(&agreed)?;
+        let workload = self.workload_of(&agreed)?;
+        self.results_are_the_central_programs(&workload)?;
+        self.no_honest_bidder_is_named(&workload)
+    }
+
+    fn one_result_in_one_order(&self) -> Result<()> {
+        let mut previous = Digest::ZERO;
+        for window in self.exchange.windows() {
+            let read = self.facts.results.iter().filter(|((of, _), _)| *of == window);
+            let recorded = self.records.values().filter(|(record, _)| record.shard().window == window);
+            let heads: Vec<&Head> = (read.map(|(_, published)| &published.head.statement))
+                .chain(recorded.map(|(record, _)| &record.publication.head.statement))
+                .collect();
+            let head = heads.first().with_context(|| format!("{window} has no result"))?;
+            ensure!(heads.iter().all(|other| other == head), "{window} has two results");
+            ensure!(head.previous == previous, "{window} does not follow from the window before it");
+            previous = head.link();
+        }
+        Ok(())
+    }
+
+    fn inputs_are_those_of_the_log(&self) -> Result<()> {
+        for (shard, (record, _)) in self.records {
+            ensure!(record.seals == self.ledger.seals(*shard), "{shard} was not computed on the log's seals");
+        }
+        Ok(())
+    }
+
+    fn saved_means_counted(&self, agreed: &BTreeSet<SheetId>) -> Result<()> {
+        for (id, filled) in &self.facts.sheets {
+            let (shard, party) = (filled.sheet.header.shard, filled.sheet.header.party);
+            match (self.facts.fates.get(id), agreed.contains(id)) {
+                _ if shard.window.deployment != self.exchange.id => {}
+                (Some(Fate::Saved), false) => {
+                    bail!("sheet {id} of {party:?} in {shard} was saved, and is lost")
+                }
+                (Some(Fate::Refused(why)), true) => {
+                    bail!("sheet {id} in {shard} was refused as {why:?}, and counts")
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// The bids of the agreed sheets, as their bidders meant them.
+    fn workload_of(&self, agreed: &BTreeSet<SheetId>) -> Result<Workload> {
+        let mut workload = self.exchange.workload.keeping(|_| false);
+        for id in agreed {
+            let filled = self.facts.sheets.get(id).with_context(|| format!("nobody sent sheet {id}"))?;
+            workload.rows.extend(self.rows_of(filled)?);
+        }
+        Ok(workload)
+    }
+
+    fn rows_of(&self, Filled { sheet, values, .. }: &Filled) -> Result<Vec<Row>> {
+        let interface = &self.exchange.workload.interface;
+        let rows = sheet.header.bids.iter().zip(values).map(|(bid, value)| {
+            let shape = &interface.inputs[usize::from(bid.input)].shape;
+            let words = |json: &String| anyhow::Ok(interface.from_json(shape, &json.parse()?)?.into());
+            Ok(Row {
+                round: sheet.header.shard.window.round,
+                auction: bid.auction,
+                input: bid.input.into(),
+                party: sheet.header.party,
+                slot: bid.slot,
+                version: bid.version,
+                at_ms: 0,
+                words: value.as_ref().map(words).transpose()?,
+            })
+        });
+        rows.collect()
+    }
+
+    fn results_are_the_central_programs(&self, agreed: &Workload) -> Result<()> {
+        let got = self.lines()?;
+        // Nobody can predict what a random program gives. That all its views agree has been checked.
+        if self.exchange.central.is_random() {
+            return Ok(());
+        }
+        match compare(&evaluate(&self.exchange.central, agreed, 0), &got).first() {
+            Some(difference) => bail!("a result is wrong:\n{difference}"),
+            None => Ok(()),
+        }
+    }
+
+    /// Each auction's result, pieced together from what every bidder verified and decrypted.
+    fn lines(&self) -> Result<Vec<Line>> {
+        let mut lines = BTreeMap::new();
+        for (window, party, Opened { auction, ending, .. }) in self.views() {
+            let verdict = match ending {
+                Ending::Abort { guilty } => Verdict::Abort { guilty: *guilty },
+                Ending::Result { public, private } => Verdict::Result {
+                    public: self.exchange.engine.public(public)?,
+                    private: private.iter().map(|outputs| (party, outputs.clone())).collect(),
+                },
+            };
+            let line =
+                lines.entry((window.round, *auction)).or_insert_with(|| Line::new(window.round, *auction));
+            line.record(&self.exchange.workload.interface, verdict);
+        }
+        Ok(lines.into_values().collect())
+    }
+
+    fn no_honest_bidder_is_named(&self, agreed: &Workload) -> Result<()> {
+        let mut rows: BTreeMap<(u64, AuctionId), Vec<&Row>> = BTreeMap::new();
+        agreed.rows.iter().for_each(|row| rows.entry((row.round, row.auction)).or_default().push(row));
+        for (window, _, Opened { auction, named, .. }) in self.views().filter(|view| !view.2.named.is_empty())
+        {
+            let guilty =
+                Standing::of(rows.get(&(window.round, *auction)).into_iter().flatten().copied()).equivocators;
+            ensure!(
+                named.iter().all(|party| guilty.contains(party)),
+                "{window} names {named:?}, not all guilty"
+            );
+        }
+        Ok(())
+    }
+
+    fn views(&self) -> impl Iterator<Item = (Window, Party, &Opened)> {
+        let ours = self.facts.results.iter().filter(|((window, _), _)| window.deployment == self.exchange.id);
+        ours.flat_map(|(&(window, party), view)| {
+            view.results.iter().map(move |opened| (window, party, opened))
+        })
+    }
+}
+
+pub fn no_honest_operator_is_named(ledger: &Ledger, cheats: impl Fn(OperatorId) -> bool) -> Result<()> {
+    for &operator in ledger.named() {
+        ensure!(cheats(operator), "{operator} is honest, and was named");
+        tracing::info!(path = "cheater-named");
+    }
+    Ok(())
+}

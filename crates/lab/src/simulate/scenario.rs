@@ -1,0 +1,113 @@
+//! What a seed stands for: a cluster, the programs that it runs, and the kinds of trouble that it meets.
+//!
+//! Each seed turns on only some kinds of fault. With all of them at once, the common ones would hide the
+//! states that only the rare ones reach.
+
+use super::{exchange::Exchange, faults::Fault};
+use crate::cheaters::Cheat;
+use bulkhead_host::Rng;
+use bulkhead_primitives::{Committee, OperatorId};
+use bulkhead_protocol::operator::Policy;
+use bulkhead_simulator::Weather;
+use rand::{
+    RngExt, SeedableRng,
+    seq::{IndexedRandom, IteratorRandom},
+};
+use std::{collections::BTreeMap, fmt, sync::Arc, time::Duration};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Size {
+    /// A handful of bidders and auctions, of any example program.
+    Small,
+    /// Tidewater's 40 carriers and 600 shippers, and seven operators.
+    AllBidders,
+}
+
+pub struct Scenario {
+    pub committee: Committee,
+    /// Of each operator.
+    pub workers: u16,
+    pub policy: Policy,
+    pub exchanges: Vec<Arc<Exchange>>,
+    pub cheats: BTreeMap<OperatorId, Vec<Cheat>>,
+    pub weather: Weather,
+    pub flush_time_max: Duration,
+    pub faults: Vec<Fault>,
+    /// The mean time between the starts of two faults.
+    pub fault_gap: Duration,
+    /// Whether faults start before the ceremony, or only once the programs are deployed.
+    pub troubled_founding: bool,
+}
+
+impl Scenario {
+    pub fn draw(seed: u64, size: Size) -> anyhow::Result<Self> {
+        let random = &mut Rng::seed_from_u64(!seed);
+        let seven = size == Size::AllBidders || random.random_bool(0.6);
+        let committee = if seven { Committee::Seven } else { Committee::Four };
+        let exchanges = if size == Size::Small && random.random_bool(0.15) { 2 } else { 1 };
+        let exchange = |id| Exchange::draw(id, committee, size, random).map(Arc::new);
+        Ok(Self {
+            committee,
+            exchanges: (0..exchanges).map(exchange).collect::<Result<_, _>>()?,
+            workers: pick(&[1, 1, 2, 3], random),
+            policy: Policy {
+                grace: random.random_bool(0.7),
+                grace_ms: pick(&[500, 5_000], random),
+                cold: random.random_bool(0.3),
+                worker_lost_ms: pick(&[3_000, 10_000], random),
+                epoch_s: pick(&[4, 10, 86_400], random),
+                ..Policy::default()
+            },
+            cheats: draw_cheats(committee, random),
+            weather: if random.random_bool(0.4) { Weather::CALM } else { draw_weather(0.02, random) },
+            flush_time_max: Duration::from_millis(pick(&[1, 5, 50], random)),
+            faults: Fault::ALL.into_iter().filter(|_| random.random()).collect(),
+            fault_gap: Duration::from_millis(pick(&[300, 1_000, 3_000], random)),
+            troubled_founding: random.random_bool(0.25),
+        })
+    }
+}
+
+pub fn pick<T: Copy>(choices: &[T], random: &mut Rng) -> T {
+    choices[random.random_range(0..choices.len())]
+}
+
+/// Every order of magnitude in the range is as likely as any other.
+pub fn some_millis(least: u32, most: u32, random: &mut Rng) -> Duration {
+    let doublings = random.random_range(least.ilog2()..=most.ilog2());
+    let micros = random.random_range(1_000 << doublings..2_000 << doublings);
+    Duration::from_micros(u64::clamp(micros, u64::from(least) * 1_000, u64::from(most) * 1_000))
+}
+
+/// Weather in which each mishap befalls no frame, or up to this share of them.
+pub fn draw_weather(share_max: f64, random: &mut Rng) -> Weather {
+    let mut share = |most: f64| if random.random() { random.random_range(0.0..most) } else { 0.0 };
+    Weather {
+        loss: share(share_max),
+        repeat: share(share_max),
+        straggle: share(share_max),
+        reset: share(share_max / 10.0),
+        straggle_max: some_millis(10, 4_000, random),
+        delay: Weather::CALM.delay.start..some_millis(1, 40, random),
+    }
+}
+
+fn draw_cheats(committee: Committee, random: &mut Rng) -> BTreeMap<OperatorId, Vec<Cheat>> {
+    let count = if random.random() { 0 } else { random.random_range(1..=committee.faults()) };
+    let cheaters = committee.operators().sample(random, count);
+    let mut cheats = || {
+        let count = random.random_range(1..=2);
+        Cheat::ALL.sample(random, count).copied().collect()
+    };
+    cheaters.into_iter().map(|operator| (operator, cheats())).collect()
+}
+
+impl fmt::Display for Scenario {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let Self { committee, workers, policy, weather, faults, fault_gap, .. } = self;
+        writeln!(f, "{} operators of {workers} workers; {policy:?}", committee.size())?;
+        self.exchanges.iter().try_for_each(|exchange| writeln!(f, "{exchange}"))?;
+        self.cheats.iter().try_for_each(|(operator, cheats)| writeln!(f, "{operator} cheats: {cheats:?}"))?;
+        write!(f, "{weather:?}\nabout every {fault_gap:?}, one of {faults:?}")
+    }
+}

@@ -1,0 +1,144 @@
+//! Listens to all that honest nodes send, for what must never be sent.
+//!
+//! Most leaks change no result, so only this can catch them: a share sent before the log has fixed the
+//! inputs, or two values under one mask, as when a node computes differently after a restart.
+
+use super::history::History;
+use crate::intercept::{Insider, Line, Meddler, Message, Peer};
+use anyhow::{Result, ensure};
+use bulkhead_control::message::Message as Control;
+use bulkhead_harness::local::Node;
+use bulkhead_joint::wire::{Message as Joint, Part};
+use bulkhead_primitives::{DeploymentId, Digest, OperatorId, Shard, Window};
+use bulkhead_protocol::{bidder::Reply, feed::Report, ledger::Ledger};
+use bulkhead_worker::wire::Note;
+use parking_lot::Mutex;
+use std::{collections::BTreeMap, sync::Arc};
+
+/// Clones share what was heard. It outlives every crash.
+#[derive(Clone)]
+pub struct Wiretap {
+    history: History,
+    heard: Arc<Mutex<Heard>>,
+}
+
+#[derive(Default)]
+struct Heard {
+    /// The first window whose inputs no honest control node knows to be fixed.
+    first_open: BTreeMap<DeploymentId, Window>,
+    said: BTreeMap<Subject, Digest>,
+    /// The shards that each worker's running process says that it has rejoined.
+    serving: BTreeMap<Node, Vec<(DeploymentId, u16)>>,
+}
+
+/// Something about which only one thing may ever be said.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Subject {
+    Inputs(Shard),
+    Shares { of: OperatorId, shard: Shard, stream: u8, index: u32 },
+    Proof { of: OperatorId, shard: Shard, stream: u8, index: u32 },
+    Products { of: OperatorId, shard: Shard, stream: u8, index: u32 },
+    Results(Shard),
+    Head(Window),
+}
+
+struct Tap {
+    wiretap: Wiretap,
+    node: Node,
+}
+
+impl Wiretap {
+    pub fn new(history: History) -> Self {
+        Self { history, heard: Arc::default() }
+    }
+
+    /// For a process that is just starting.
+    pub fn on(&self, node: Node) -> Box<dyn Meddler> {
+        self.heard.lock().serving.remove(&node);
+        Box::new(Tap { wiretap: self.clone(), node })
+    }
+
+    pub fn is_serving(&self, node: Node, shard: (DeploymentId, u16)) -> bool {
+        self.heard.lock().serving.get(&node).is_some_and(|shards| shards.contains(&shard))
+    }
+}
+
+impl Meddler for Tap {
+    fn outgoing(&mut self, insider: &mut Insider, line: &Line, message: Message) -> Vec<Message> {
+        if let Err(error) = self.wiretap.heard.lock().hear(self.node, insider, line, &message) {
+            self.wiretap.history.accuse(format!("{} {error}", self.node));
+        }
+        vec![message]
+    }
+}
+
+impl Heard {
+    fn hear(&mut self, node: Node, insider: &Insider, line: &Line, message: &Message) -> Result<()> {
+        match message {
+            Message::Feed(..) => insider.ledger.iter().for_each(|ledger| self.follow(ledger)),
+            Message::Report(Report::Serving(shards)) => drop(self.serving.insert(node, shards.clone())),
+            Message::Joint(shard, joint) => self.hear_joint(node.operator, *shard, joint)?,
+            Message::Note(Note::Vote(vote)) => {
+                self.once(Subject::Results(vote.statement.shard), vote.statement.leaf())?
+            }
+            Message::Control(Control::Head(head)) => {
+                self.once(Subject::Head(head.statement.window), head.statement.link())?
+            }
+            Message::Reply(Reply::Results(excerpt)) => {
+                let head = &excerpt.publication.head.statement;
+                self.once(Subject::Head(head.window), head.link())?;
+            }
+            Message::Control(Control::Seeds { seeds, .. }) => {
+                let may_hold = |holders: &bulkhead_sharing::Holders| matches!(line.peer, Peer::Operator(peer) if holders.contains(peer));
+                ensure!(
+                    seeds.iter().all(|(holders, _)| may_hold(holders)),
+                    "gave a seed to {:?}, who may not hold it",
+                    line.peer
+                );
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn follow(&mut self, ledger: &Ledger) {
+        for deployment in ledger.deployments() {
+            let first_open = self.first_open.entry(deployment.id).or_insert(deployment.first_open());
+            *first_open = deployment.first_open().max(*first_open);
+        }
+    }
+
+    fn hear_joint(&mut self, of: OperatorId, shard: Shard, message: &Joint) -> Result<()> {
+        match *message {
+            Joint::Vector { name, ref shares, .. } => {
+                let is_fixed =
+                    self.first_open.get(&shard.window.deployment).is_some_and(|open| shard.window < *open);
+                ensure!(is_fixed, "sent shares of {shard} before the log had fixed its inputs");
+                self.once(Subject::Inputs(shard), name.inputs)?;
+                self.once(
+                    Subject::Shares { of, shard, stream: name.stream, index: name.index },
+                    Digest::of_bytes(shares),
+                )
+            }
+            Joint::Block { stream, index, part: Part::Products { ref products } } => {
+                self.once(Subject::Products { of, shard, stream, index }, Digest::of_bytes(products))
+            }
+            Joint::Block { stream, index, part: Part::Claim { ref claim, ref products } } => {
+                self.once(Subject::Products { of, shard, stream, index }, Digest::of_bytes(products))?;
+                self.once(
+                    Subject::Proof { of, shard, stream, index },
+                    Digest::of("wiretap", &claim.statement),
+                )
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn once(&mut self, subject: Subject, content: Digest) -> Result<()> {
+        ensure!(
+            *self.said.entry(subject).or_insert(content) == content,
+            "said a second thing about {subject:?}"
+        );
+        Ok(())
+    }
+}
