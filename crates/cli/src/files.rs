@@ -36,3 +36,7 @@ pub fn create_key(path: &Path) -> Result<SecretKey> {
     write().with_context(|| format!("cannot create {}", path.display()))?;
     Ok(key)
 }
+
+pub fn read_or_create_key(path: &Path) -> Result<SecretKey> {
+    if path.exists() { read_key(path) } else { create_key(path) }
+}

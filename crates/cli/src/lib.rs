@@ -7,8 +7,10 @@ pub mod access;
 pub mod commands;
 pub mod deployment;
 pub mod files;
+pub mod home;
 pub mod node;
 pub mod supervisor;
+pub mod table;
 
 use std::{io, process::ExitCode};
 use tracing_subscriber::EnvFilter;

@@ -8,16 +8,16 @@ use crate::{
     switchboard::{Answers, Switchboard, repeated},
 };
 use bulkhead_host::{Dial, Event, Host, Limits, Task};
-use bulkhead_primitives::{Committee, DeploymentId, Digest, OperatorId, SecretKey, Window, codec};
+use bulkhead_primitives::{AuctionId, Committee, DeploymentId, Digest, OperatorId, SecretKey, Window, codec};
 use bulkhead_protocol::{
     admin::{FRAME_BYTES_MAX, MOTION_BYTES_MAX, Reply, Request, Status},
     genesis::{Cluster, Genesis, Unanimous},
     motion::{Change, Motion},
 };
-use bytes::Bytes;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 const LIMITS: Limits = Limits { frame_bytes: FRAME_BYTES_MAX, queue_bytes: 32 << 20 };
+const WORDS_IN_A_MOTION: usize = 50_000;
 const POLL: Duration = Duration::from_millis(25);
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -94,6 +94,23 @@ impl Admin {
     /// change need not agree on one. The same change is then made only once, ever.
     pub async fn change(&self, change: Change) -> Result<(), Declined> {
         self.enact(Motion { serial: Self::serial_of(&change), change }).await
+    }
+
+    /// Adds auctions to a round, from number `first` on, in as many motions as it takes.
+    pub async fn list(
+        &self,
+        deployment: DeploymentId,
+        round: u64,
+        first: AuctionId,
+        parameters: impl IntoIterator<Item = Vec<u64>>,
+    ) -> Result<(), Declined> {
+        let parameters: Vec<_> = parameters.into_iter().collect();
+        let at_once = WORDS_IN_A_MOTION.div_ceil(1 + parameters.first().map_or(0, Vec::len));
+        for (chunk, some) in parameters.chunks(at_once).enumerate() {
+            let first = first.saturating_add((chunk * at_once) as AuctionId);
+            self.change(Change::List { deployment, round, first, parameters: some.to_vec() }).await?;
+        }
+        Ok(())
     }
 
     pub fn serial_of(change: &Change) -> u64 {
@@ -183,7 +200,7 @@ impl Admin {
 
     /// Reads the log to its end. `take` is offered each encoded lot of final blocks, and gives the view that the
     /// log reaches if it accepts them. The end is where a quorum has nothing more that is accepted.
-    pub async fn read_log(&self, mut take: impl FnMut(&Bytes) -> Option<u64>) {
+    pub async fn read_log(&self, mut take: impl FnMut(&[u8]) -> Option<u64>) {
         let mut tip = 0;
         'pages: loop {
             let is_answer = move |reply: &Reply| matches!(reply, Reply::Log { after, .. } if *after == tip);
@@ -192,7 +209,7 @@ impl Admin {
                 let (operator, reply) = inquiry.next().await;
                 inquiry.excuse(operator);
                 let Reply::Log { finals, .. } = &*reply else { continue };
-                if let Some(reached) = finals.iter().map_while(&mut take).last() {
+                if let Some(reached) = finals.iter().map_while(|lot| take(lot)).last() {
                     tip = reached;
                     continue 'pages;
                 }

@@ -98,6 +98,10 @@ impl Scribe {
         Self { shelf, journals, unsynced: BTreeSet::new() }
     }
 
+    pub fn first_round(&self) -> Option<u64> {
+        self.journals.keys().next().copied()
+    }
+
     pub async fn run(mut self, mut errands: mpsc::UnboundedReceiver<Errand>) -> Result<(), DiskError> {
         let host = self.shelf.host.clone();
         let mut batch = Vec::new();

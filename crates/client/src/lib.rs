@@ -109,6 +109,7 @@ struct Shared {
     pad_keys: Mutex<BTreeMap<Epoch, Arc<PadKeys>>>,
     /// The last head that was marked as read.
     read: Mutex<Option<Head>>,
+    first_round: Option<u64>,
     _tasks: Vec<Task>,
 }
 
@@ -134,6 +135,7 @@ impl Client {
         let mut desk = Desk::new(host.rng());
         let shelf = Shelf::new(host.clone(), roster.genesis(), welcome.deployment, welcome.party);
         let (writer, read) = recall(shelf, welcome.program.form.stages, &mut desk, &mut carrier).await?;
+        let first_round = writer.first_round();
         tasks.push(host.spawn(carrier.run(commands, news)));
         tasks.push(host.spawn(async move {
             if let Err(error) = writer.run(errands).await {
@@ -155,6 +157,7 @@ impl Client {
             listings: Mutex::default(),
             pad_keys: Mutex::default(),
             read: Mutex::new(read),
+            first_round,
             _tasks: tasks,
         })))
     }

@@ -100,14 +100,17 @@ impl Client {
         Ok(Published { head, shards, results })
     }
 
-    /// The window after the last that was marked as read, in this process or before a restart.
+    /// The window after the last that was marked as read, in this process or before a restart. If none was,
+    /// the first of the earliest round that this party had bid in when it started.
     pub fn first_unread(&self) -> Option<Window> {
-        self.0.read.lock().as_ref().map(|head| head.window.next(self.program().form.stages))
+        let after_read = self.0.read.lock().as_ref().map(|head| head.window.next(self.program().form.stages));
+        let start = |round| Window { deployment: self.0.welcome.deployment, round, stage: 0 };
+        after_read.or(self.0.first_round.map(start))
     }
 
     /// Notes durably that a window's results have been dealt with, and lets go of the rounds that are over.
     pub async fn mark_read(&self, head: &Head) -> Result<(), Error> {
-        if self.first_unread().is_some_and(|unread| head.window < unread) {
+        if self.0.read.lock().as_ref().is_some_and(|read| head.window <= read.window) {
             return Ok(());
         }
         *self.0.read.lock() = Some(head.clone());

@@ -20,13 +20,18 @@ macro_rules! subcommands {
 // For the author of a rule.
 
 // For trying a rule on one machine.
+pub mod up;
+pub mod merge;
 pub mod audit;
 pub mod eval;
 pub mod run;
 
 // For a bidder.
+pub mod bidder;
 
 // For an operator.
+pub mod admin;
+pub mod configure;
 pub mod control;
 pub mod keygen;
 pub mod worker;
@@ -39,12 +44,17 @@ subcommands! {
 
     // For trying a rule on one machine.
     Eval => eval,
+    Up => up,
+    Merge => merge,
     Run => run,
     Audit => audit,
 
     // For a bidder.
+    Bidder => bidder,
 
     // For an operator.
+    Admin => admin,
+    Configure => configure,
     Keygen => keygen,
     Worker => worker,
     Control => control,

@@ -9,13 +9,12 @@ use bulkhead_protocol::{
     motion::{Bidder, Change, Schedule},
 };
 use bulkhead_workload::Listing;
-use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use std::{sync::Arc, time::Duration};
 
 /// No workload that fits in memory comes near it.
 const QUOTA_BYTES: u64 = 1 << 30;
 const BIDDERS_IN_A_MOTION: usize = 10_000;
-const WORDS_IN_A_MOTION: usize = 50_000;
 const ROUNDS_LISTED_AT_ONCE: usize = 8;
 /// From setting the clock to the first window's opening, besides the time that a motion takes.
 const LEAD: Duration = Duration::from_millis(300);
@@ -50,13 +49,9 @@ impl Play {
         let list_round = |round| async move {
             let script = script.clone();
             let auctions: Arc<[Listing]> = self.host.compute(move || script.auctions(round).into()).await;
-            let list = |some: &[Listing]| {
-                let parameters = some.iter().map(|listing| listing.parameters.clone()).collect();
-                self.admin.change(Change::List { deployment, round, first: some[0].auction, parameters })
-            };
-            let at_once = WORDS_IN_A_MOTION.div_ceil(self.program.form.parameters + 1);
-            let motions: Vec<_> = auctions.chunks(at_once).map(list).collect();
-            try_join_all(motions).await?;
+            let first = auctions.first().map_or(0, |listing| listing.auction);
+            let parameters: Vec<_> = auctions.iter().map(|listing| listing.parameters.clone()).collect();
+            self.admin.list(deployment, round, first, parameters).await?;
             self.tell(Happening::Listed(auctions));
             Ok(())
         };
@@ -83,7 +78,7 @@ impl Play {
         // A motion that changes nothing shows how long one takes now.
         let start = self.host.now();
         self.admin.change(Change::Reschedule { deployment, schedule: Schedule::BY_HAND }).await?;
-        let lead = self.host.now().since(start) * 2 + if company.is_some() { LEAD_IN_COMPANY } else { LEAD };
+        let lead = self.host.now().since(start) * 2 + if company.is_some_and(|it| it.slices > 1) { LEAD_IN_COMPANY } else { LEAD };
         let schedule = Schedule { round: 0, close: self.host.now() + lead + period, period };
         self.admin.change(Change::Reschedule { deployment, schedule }).await?;
         Ok(Some(schedule))

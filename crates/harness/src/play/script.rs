@@ -35,6 +35,7 @@ pub struct Round {
 pub struct Company {
     /// Whether this player starts the clock. Exactly one does.
     pub conducts: bool,
+    pub slices: u32,
     /// How many auctions all the slices have in the first round.
     pub auctions: u64,
 }

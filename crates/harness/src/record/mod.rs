@@ -34,19 +34,7 @@ pub struct PublicRecord {
 
 /// Fetches the record of the client's deployment, trusting no operator.
 pub async fn fetch(host: &Host, admin: &Admin, client: &Client) -> Result<PublicRecord> {
-    let (genesis, deployment) = (admin.genesis().await, client.welcome().deployment);
-    let (mut verifier, mut log) = (Verifier::new(client.roster()), Vec::new());
-    let take = |bytes: &_| {
-        let mut next: Final = codec::decode(AsRef::<[u8]>::as_ref(bytes)).ok()?;
-        // Operators group blocks differently, so this one's next lot may begin with some that we have.
-        next.blocks.retain(|block| block.view > verifier.tip().view);
-        verifier.extend(&next).ok()?;
-        log.push(next);
-        Some(verifier.tip().view)
-    };
-    admin.read_log(take).await;
-
-    let record = PublicRecord { genesis, deployment, log, shards: Vec::new() };
+    let record = PublicRecord::fetch_log(admin, client.welcome().deployment).await?;
     let (record, ledger) =
         host.compute(move || record.ledger().map(|ledger| (record, Arc::new(ledger)))).await?;
     let shards: Vec<_> = agreed_shards(record.deployed(&ledger)?).collect();
@@ -55,6 +43,23 @@ pub async fn fetch(host: &Host, admin: &Admin, client: &Client) -> Result<Public
 }
 
 impl PublicRecord {
+    /// A record without its shards.
+    pub async fn fetch_log(admin: &Admin, deployment: DeploymentId) -> Result<Self> {
+        let genesis = admin.genesis().await;
+        let roster = genesis.statement.roster().context("the genesis has no committee")?;
+        let (mut verifier, mut log) = (Verifier::new(&roster), Vec::new());
+        let take = |bytes: &[u8]| {
+            let mut next: Final = codec::decode(bytes).ok()?;
+            // Operators group blocks differently, so this one's next lot may begin with some that we have.
+            next.blocks.retain(|block| block.view > verifier.tip().view);
+            verifier.extend(&next).ok()?;
+            log.push(next);
+            Some(verifier.tip().view)
+        };
+        admin.read_log(take).await;
+        Ok(Self { genesis, deployment, log, shards: Vec::new() })
+    }
+
     /// Checks the genesis and the log, and gives what they add up to.
     pub fn ledger(&self) -> Result<Ledger> {
         let mut ledger =

@@ -1,0 +1,228 @@
+use super::run::seconds;
+use crate::{access, deployment::Compilation, files, table};
+use anyhow::{Context, Result, ensure};
+use bulkhead_client::Admin;
+use bulkhead_harness::record::PublicRecord;
+use bulkhead_host::{Host, Runtime, Threads};
+use bulkhead_language::interface::Interface;
+use bulkhead_primitives::{Party, PublicKey, Time, Window};
+use bulkhead_protocol::{
+    genesis::Cluster,
+    ledger::Deployment,
+    motion::{Bidder, Change, Motion, Schedule},
+};
+use bulkhead_workload::Listing;
+use std::{
+    io::Write,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+/// What a party may send to one shard of one window, unless its admission says otherwise.
+pub const QUOTA_BYTES: u64 = 64 << 20;
+
+/// Deploy programs, admit bidders, list auctions and set the schedule
+///
+/// A change is made once five operators' administrators have run the same command, with the same arguments.
+/// Each command waits for that. With one key for all operators, as `bulkhead up` makes, once is enough.
+#[derive(Debug, clap::Args)]
+pub struct Arguments {
+    /// The cluster's cluster.toml
+    #[arg(long, value_name = "FILE", env = "BULKHEAD_CLUSTER")]
+    cluster: PathBuf,
+    #[command(flatten)]
+    admins: access::AdminKeys,
+    /// The same change is made only once. To make it again, give each time another number here
+    #[arg(long, global = true, value_name = "N", default_value_t = 0)]
+    again: u32,
+    /// How long to wait for the other operators. This operator's approval stands afterwards too
+    #[arg(long, global = true, value_name = "SECONDS", default_value = "120", value_parser = seconds)]
+    patience: Duration,
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(Debug, clap::Subcommand)]
+enum Action {
+    /// Deploy a program. Each operator compiles it and checks its labels before it approves
+    Deploy {
+        file: PathBuf,
+        /// [default: the program's own name]
+        #[arg(long)]
+        name: Option<String>,
+        #[command(flatten)]
+        clock: Clock,
+        #[command(flatten)]
+        compilation: Compilation,
+    },
+    /// Admit bidders. A party keeps its first key for good
+    Admit {
+        deployment: String,
+        /// As in carrier-3=9f86d081...
+        #[arg(required = true, value_name = "PARTY=KEY")]
+        bidders: Vec<String>,
+        /// How much each may send to one shard of one window
+        #[arg(long, value_name = "BYTES", default_value_t = QUOTA_BYTES)]
+        quota: u64,
+    },
+    /// Revoke a bidder's admission
+    Revoke { deployment: String, party: String },
+    /// List auctions, from a CSV file with a column for each of the program's parameters
+    ///
+    /// It may also have the columns round and auction, as a workload's auctions.csv has. Without the latter the
+    /// auctions count from 0.
+    List {
+        deployment: String,
+        file: PathBuf,
+        /// For rows that name no round [default: the earliest that is open]
+        #[arg(long)]
+        round: Option<u64>,
+    },
+    /// Change when windows close
+    Schedule {
+        deployment: String,
+        #[command(flatten)]
+        clock: Clock,
+        /// The round that --first-close is for [default: the earliest that is open]
+        #[arg(long)]
+        round: Option<u64>,
+    },
+    /// Close the earliest open window now
+    Close { deployment: String },
+    /// Make the rounds that are open the last
+    Retire { deployment: String },
+}
+
+#[derive(Debug, clap::Args)]
+struct Clock {
+    /// How long each window takes bids. Without it, windows are closed by `admin close`
+    #[arg(long, value_name = "SECONDS", value_parser = seconds)]
+    period: Option<Duration>,
+    /// When the first window closes, in Unix time. Separate administrators must give it
+    /// [default: one period from now]
+    #[arg(long, value_name = "SECONDS", requires = "period")]
+    first_close: Option<u64>,
+}
+
+struct Office {
+    host: Host,
+    admin: Admin,
+    again: u32,
+    /// Whether it speaks for a quorum, so that nobody else has to arrive at the same motion.
+    is_alone: bool,
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    let Arguments { cluster: file, admins, again, patience, action } = arguments;
+    let cluster: Cluster = files::read_toml(&file)?;
+    let keys = admins.read(&file, &cluster)?;
+    let runtime = Runtime::new(Threads { light: 1, heavy: 1 })?;
+    let (host, voices) = (runtime.host_without_disk(), keys.len());
+    let admin = Admin::new(&host, &cluster, keys)?;
+    let quorum = admin.committee().quorum();
+    let office = Office { host: host.clone(), admin, again, is_alone: voices >= quorum };
+    let done = runtime.block_on(host.timeout(patience, office.act(action))).with_context(|| {
+        format!("not done after {} s; it takes {quorum} operators that are up and approve", patience.as_secs())
+    })?;
+    Ok(writeln!(std::io::stdout(), "{}", done?)?)
+}
+
+impl Office {
+    /// Gives what was done, in words.
+    async fn act(&self, action: Action) -> Result<String> {
+        match action {
+            Action::Deploy { file, name, clock, compilation } => {
+                let rule = compilation.compile_file(&file)?;
+                let name = name.unwrap_or_else(|| rule.interface().name.clone());
+                let program = compilation.describe(&name, &rule, access::most_workers(self.admin.cluster()));
+                let done = format!("deployed `{name}`, program {}", program.hash);
+                self.enact(Change::Deploy { program: program.into(), schedule: self.schedule(&clock, 0)? }).await?;
+                Ok(done)
+            }
+            Action::Admit { deployment, bidders, quota } => {
+                let (deployment, interface) = self.find(&deployment).await?;
+                let bidder = |text: &String| read_bidder(&interface, text, quota);
+                let bidders = bidders.iter().map(bidder).collect::<Result<Vec<_>>>()?;
+                let done = format!("admitted {}", bidders.len());
+                self.enact(Change::Admit { deployment: deployment.id, bidders }).await.map(|()| done)
+            }
+            Action::Revoke { deployment, party: name } => {
+                let (deployment, interface) = self.find(&deployment).await?;
+                self.enact(Change::Revoke { deployment: deployment.id, party: party(&interface, &name)? }).await?;
+                Ok(format!("revoked {name}"))
+            }
+            Action::List { deployment, file, round } => {
+                let (deployment, interface) = self.find(&deployment).await?;
+                let auctions = read_auctions(&file, &interface, round.unwrap_or(deployment.first_open().round))?;
+                let is_next = |one: &Listing, next: &Listing| (one.round, one.auction + 1) == (next.round, next.auction);
+                for run in auctions.chunk_by(is_next) {
+                    let parameters = run.iter().map(|listing| listing.parameters.clone());
+                    self.admin.list(deployment.id, run[0].round, run[0].auction, parameters).await?;
+                }
+                Ok(format!("listed {}", auctions.len()))
+            }
+            Action::Schedule { deployment, clock, round } => {
+                let (deployment, _) = self.find(&deployment).await?;
+                let schedule = self.schedule(&clock, round.unwrap_or(deployment.first_open().round))?;
+                self.enact(Change::Reschedule { deployment: deployment.id, schedule }).await?;
+                Ok("rescheduled".into())
+            }
+            Action::Close { deployment } => {
+                let window @ Window { round, stage, .. } = self.find(&deployment).await?.0.first_open();
+                self.admin.close(window).await;
+                Ok(format!("closing round {round}, stage {stage}"))
+            }
+            Action::Retire { deployment: name } => {
+                self.enact(Change::Retire { deployment: self.find(&name).await?.0.id }).await?;
+                Ok(format!("retired `{name}`"))
+            }
+        }
+    }
+
+    async fn enact(&self, change: Change) -> Result<()> {
+        let serial = Admin::serial_of(&change) + u64::from(self.again);
+        Ok(self.admin.enact(Motion { serial, change }).await?)
+    }
+
+    /// From the log itself, so that no operator can make us approve something else than we mean.
+    async fn find(&self, name: &str) -> Result<(Deployment, Interface)> {
+        let ledger = PublicRecord::fetch_log(&self.admin, 0).await?.ledger()?;
+        let deployment = ledger.deployment_named(name).with_context(|| {
+            let names: Vec<_> = ledger.deployments().iter().map(|it| it.program.name.as_str()).collect();
+            format!("nothing is deployed as `{name}`; the deployments are [{}]", names.join(", "))
+        })?;
+        let interface = bulkhead_deployment::load(&deployment.program)?.program().interface().clone();
+        Ok((deployment.clone(), interface))
+    }
+
+    fn schedule(&self, clock: &Clock, round: u64) -> Result<Schedule> {
+        let Some(period) = clock.period else { return Ok(Schedule::BY_HAND) };
+        ensure!(self.is_alone || clock.first_close.is_some(), "give --first-close, the same as the others do");
+        let first_close = clock.first_close.map(|seconds| Time::default() + Duration::from_secs(seconds));
+        Ok(Schedule { round, close: first_close.unwrap_or(self.host.now() + period), period })
+    }
+}
+
+fn party(interface: &Interface, name: &str) -> Result<Party> {
+    let example = interface.party_name(Party { number: 0, role: 0 });
+    interface.party_named(name).with_context(|| format!("`{name}` is no party of this program, as {example} is"))
+}
+
+fn read_bidder(interface: &Interface, text: &str, quota_bytes: u64) -> Result<Bidder> {
+    let (name, key) = text.split_once('=').with_context(|| format!("`{text}` is not PARTY=KEY"))?;
+    let key = key.parse::<PublicKey>().with_context(|| format!("the key of {name}"))?;
+    Ok(Bidder { party: party(interface, name)?, key, quota_bytes })
+}
+
+/// In order of round and number.
+pub fn read_auctions(file: &Path, interface: &Interface, round: u64) -> Result<Vec<Listing>> {
+    let mut auctions = table::read(file, |index, mut cells| {
+        let (round, auction) = (cells.take("round")?.unwrap_or(round), cells.take("auction")?);
+        let parameters = interface.from_json(&interface.parameter_shape(), &cells.0.into())?;
+        let auction = auction.unwrap_or(index as u32);
+        ensure!(auction < u32::MAX, "auctions count from 0");
+        Ok(Listing { round, auction, parameters })
+    })?;
+    auctions.sort_by_key(|listing| (listing.round, listing.auction));
+    Ok(auctions)
+}

@@ -1,0 +1,287 @@
+use super::run::seconds;
+use crate::{files, home, table};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use bulkhead_client::{Client, Ending, Error, Fate, Focus, Order, Published};
+use bulkhead_host::{Host, Runtime, Threads};
+use bulkhead_language::interface::{Interface, Shape};
+use bulkhead_primitives::{AuctionId, Time, Window};
+use bulkhead_protocol::bidder::{Calendar, Interest};
+use serde_json::{Value as Json, json};
+use std::{
+    io::Write,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+/// Bid, amend, withdraw and read results, as one party
+///
+/// Bids are encrypted here, and results verified and decrypted here. What is printed is JSON, a line at a time.
+#[derive(Debug, clap::Args)]
+pub struct Arguments {
+    /// The bidder's folder, which holds its key and all that it has signed
+    home: PathBuf,
+    /// How long to wait for the operators, except for results. A sheet that is not saved by then is sent again
+    /// by the next command
+    #[arg(long, global = true, value_name = "SECONDS", default_value = "60", value_parser = seconds)]
+    patience: Duration,
+    /// Which round [default: the one that takes bids now; for results, the first that is not yet read]
+    #[arg(long, global = true)]
+    round: Option<u64>,
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(Debug, clap::Subcommand)]
+enum Action {
+    /// Make the folder and a key, and print the public key that the operators must admit
+    Init {
+        /// The cluster's cluster.toml
+        #[arg(long, value_name = "FILE")]
+        cluster: PathBuf,
+        /// The name under which the program is deployed
+        #[arg(long, value_name = "NAME")]
+        deployment: String,
+    },
+    /// List a round's auctions
+    Auctions,
+    /// Send a bid, which replaces any earlier one in its slot, and wait until it is saved
+    Bid {
+        #[command(flatten)]
+        place: Place,
+        /// The bid, as JSON: '{"linehaul": 180000, "fuel": 40, "transit": 30}'
+        #[arg(allow_negative_numbers = true)]
+        value: String,
+    },
+    /// Take a bid back
+    Withdraw(Place),
+    /// Send many bids, from a CSV file with the columns auction, slot (if need be) and the input's fields
+    ///
+    /// A row whose fields are all empty withdraws. If any row is wrong, none is sent.
+    Upload {
+        /// The program's name for this kind of bid
+        input: String,
+        file: PathBuf,
+    },
+    /// Show what has become of each sheet sent in a round
+    Sheets,
+    /// Wait for the next window's results, and print those that concern this party
+    Results {
+        /// Go on with each later window, for ever
+        #[arg(long)]
+        follow: bool,
+        /// Print the public part of every auction
+        #[arg(long)]
+        all: bool,
+    },
+}
+
+#[derive(Debug, clap::Args)]
+struct Place {
+    /// The program's name for this kind of bid
+    input: String,
+    auction: AuctionId,
+    /// A party may hold one bid in each slot
+    #[arg(long, default_value_t = 0)]
+    slot: u8,
+}
+
+struct Bidder {
+    host: Host,
+    client: Client,
+    round: Option<u64>,
+    patience: Duration,
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    let Arguments { home, patience, round, action } = arguments;
+    if let Action::Init { cluster, deployment } = &action {
+        let key = home::create(&home, &files::read_toml(cluster)?, deployment)?;
+        return Ok(writeln!(std::io::stdout(), "{key}")?);
+    }
+    let (config, _lock) = home::open(&home)?;
+    let runtime = Runtime::new(Threads { light: 1, heavy: 1 })?;
+    let host = runtime.host(&home);
+    runtime.block_on(async {
+        let client = host.timeout(patience, Client::start(host.clone(), config)).await;
+        let client = client.context("too few operators answer; is the cluster running?")??;
+        Bidder { host, client, round, patience }.act(action).await
+    })
+}
+
+fn print(line: &Json) -> Result<()> {
+    Ok(writeln!(std::io::stdout(), "{line}")?)
+}
+
+fn describe(fate: Option<Fate>) -> String {
+    match fate {
+        None => "pending".into(),
+        Some(Fate::Saved) => "saved".into(),
+        Some(Fate::Refused(reason)) => format!("refused: {reason}"),
+        Some(Fate::Forgotten) => "unknown: the window is so old that only the public record can tell".into(),
+    }
+}
+
+impl Bidder {
+    async fn act(&self, action: Action) -> Result<()> {
+        let order = |Place { input, auction, slot }, value| {
+            anyhow::Ok(vec![Order { auction, input: self.input(&input)?, slot, version: None, value }])
+        };
+        match action {
+            Action::Init { .. } => Ok(()),
+            Action::Auctions => self.auctions().await,
+            Action::Bid { place, value } => self.send(order(place, Some(table::value(&value)))?, None).await,
+            Action::Withdraw(place) => self.send(order(place, None)?, None).await,
+            Action::Upload { input, file } => self.send(self.read_orders(&input, &file)?, Some(&file)).await,
+            Action::Sheets => self.sheets().await,
+            Action::Results { follow, all } => self.results(follow, all).await,
+        }
+    }
+
+    fn interface(&self) -> &Interface {
+        self.client.engine().program().interface()
+    }
+
+    fn input(&self, name: &str) -> Result<u8> {
+        let names: Vec<_> = self.interface().inputs.iter().map(|input| input.name.as_str()).collect();
+        let place = names.iter().position(|known| *known == name);
+        Ok(place.with_context(|| format!("there is no input `{name}`, only {}", names.join(", ")))? as u8)
+    }
+
+    async fn patiently<T>(&self, work: impl Future<Output = T>) -> Result<T> {
+        let outcome = self.host.timeout(self.patience, work).await;
+        outcome.with_context(|| format!("too few operators answered in {} s", self.patience.as_secs()))
+    }
+
+    /// The chosen round's window for this stage, or else the first that has not closed; and when it closes.
+    async fn window(&self, stage: Option<u8>) -> Result<(Window, Time)> {
+        let Calendar { open, schedule } = self.patiently(self.client.calendar()).await?;
+        let stages = self.client.program().form.stages;
+        let close = |window| schedule.close_of(window, stages);
+        let mut window = Window { stage: stage.unwrap_or(stages - 1), ..open };
+        if let Some(round) = self.round {
+            window.round = round;
+        } else if window < open || close(window) < self.host.now() {
+            window.round += 1;
+        }
+        Ok((window, close(window)))
+    }
+
+    async fn auctions(&self) -> Result<()> {
+        let ((Window { round, .. }, close), interface) = (self.window(None).await?, self.interface());
+        let closes_in_s = (close != Time::NEVER).then(|| close.since(self.host.now()).as_secs());
+        for (auction, words) in self.patiently(self.client.auctions(round, Interest::All)).await? {
+            let parameters = interface.words_to_json(&interface.parameter_shape(), &words);
+            print(&json!({"round": round, "auction": auction, "parameters": parameters, "closes_in_s": closes_in_s}))?;
+        }
+        Ok(())
+    }
+
+    fn read_orders(&self, input: &str, file: &Path) -> Result<Vec<Order>> {
+        let input = self.input(input)?;
+        let is_record = matches!(self.interface().inputs[usize::from(input)].shape, Shape::Record(_));
+        table::read(file, |_, mut cells| {
+            let auction = cells.take("auction")?.context("each row needs an `auction`")?;
+            let slot = cells.take("slot")?.unwrap_or(0);
+            let value = match cells.0.is_empty() {
+                true => None,
+                false if is_record => Some(cells.0.into()),
+                false => Some(cells.take("value")?.context("this input has the one column `value`")?),
+            };
+            Ok(Order { auction, input, slot, version: None, value })
+        })
+    }
+
+    /// All the orders are for one input.
+    async fn send(&self, orders: Vec<Order>, file: Option<&Path>) -> Result<()> {
+        let input = orders.first().context("there are no bids in the file")?.input;
+        let (window, _) = self.window(Some(self.interface().inputs[usize::from(input)].stage)).await?;
+        let tickets = match self.patiently(self.client.submit(window, orders)).await? {
+            Err(Error::Orders(complaints)) => {
+                let place = |index| file.map_or(String::new(), |file| table::place(file, index) + ": ");
+                let lines: Vec<_> = complaints.into_iter().map(|(index, why)| place(index) + &why).collect();
+                bail!("nothing was sent:\n{}", lines.join("\n"));
+            }
+            tickets => tickets?,
+        };
+        let mut unsaved = None;
+        for ticket in tickets {
+            let (sheet, bids) = (ticket.sheet, ticket.orders.len());
+            let fate = self.patiently(ticket.verdict()).await.ok().transpose()?.map(|verdict| verdict.fate);
+            self.client.flush().await?;
+            print(&json!({"round": window.round, "sheet": sheet, "bids": bids, "status": describe(fate)}))?;
+            unsaved = unsaved.or((fate != Some(Fate::Saved)).then_some(fate));
+        }
+        match unsaved {
+            None => Ok(()),
+            Some(None) => bail!("a sheet is not saved yet, though it may still be; `sheets` tries again"),
+            Some(fate) => Err(anyhow!("a sheet was {}", describe(fate))),
+        }
+    }
+
+    async fn sheets(&self) -> Result<()> {
+        const GLANCE: Duration = Duration::from_millis(100);
+        let (Window { round, .. }, _) = self.window(None).await?;
+        let give_up = self.host.now() + self.patience;
+        let mut sheets = self.client.sheets(round).await?;
+        while sheets.iter().any(|it| it.fate.is_none() && it.objection.is_none()) && self.host.now() < give_up {
+            self.host.sleep(GLANCE).await;
+            sheets = self.client.sheets(round).await?;
+        }
+        self.client.flush().await?;
+        for progress in sheets {
+            let filled = &progress.sheet;
+            let bids = filled.sheet.header.bids.iter().zip(&filled.values).map(|(bid, value)| {
+                let input = self.interface().inputs.get(usize::from(bid.input)).map(|input| &input.name);
+                json!({"input": input, "auction": bid.auction, "slot": bid.slot, "version": bid.version,
+                    "withdrawn": bid.withdrawn, "value": value.as_deref().map(table::value)})
+            });
+            print(&json!({"round": round, "sheet": filled.id, "status": describe(progress.fate),
+                "receipts": progress.receipts, "objection": progress.objection.map(|it| it.to_string()),
+                "bids": bids.collect::<Json>()}))?;
+        }
+        Ok(())
+    }
+
+    async fn results(&self, follow: bool, all: bool) -> Result<()> {
+        let stages = self.client.program().form.stages;
+        let open = self.patiently(self.client.calendar()).await?.open;
+        let chosen = self.round.map(|round| Window { round, stage: 0, ..open });
+        let mut window = chosen.or(self.client.first_unread()).unwrap_or(open);
+        ensure!(window.round <= open.round + 1, "round {} has not opened", window.round);
+        let focus = if all { Focus::EVERYTHING } else { Focus::OWN };
+        loop {
+            let published = self.client.results(window, &focus).await?;
+            self.show(&published)?;
+            if chosen.is_none() {
+                self.client.mark_read(&published.head.statement).await?;
+            }
+            window = window.next(stages);
+            if !follow && (chosen.is_none() || window.stage == 0) {
+                return Ok(());
+            }
+        }
+    }
+
+    fn show(&self, published: &Published) -> Result<()> {
+        let (Window { round, stage, .. }, interface) = (published.head.statement.window, self.interface());
+        for result in &published.results {
+            let mut line = json!({"round": round, "auction": result.auction});
+            if interface.stages.len() > 1 {
+                line["stage"] = interface.stages[usize::from(stage)].as_str().into();
+            }
+            match &result.ending {
+                Ending::Abort { guilty } => {
+                    (line["outcome"], line["guilty"]) = ("abort".into(), interface.party_name(*guilty).into());
+                }
+                Ending::Result { public, private } => {
+                    (line["outcome"], line["public"]) = ("result".into(), self.client.engine().public(public)?.into());
+                    if let Some(private) = private {
+                        line["private"] = json!({interface.party_name(self.client.party()): private});
+                    }
+                }
+            }
+            print(&line)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,174 @@
+use super::{admin, run::seconds};
+use crate::{
+    access::ADMIN_KEY,
+    deployment::{Compilation, Rule},
+    files, home,
+};
+use anyhow::{Context, Result, ensure};
+use bulkhead_client::Admin;
+use bulkhead_harness::local::{self, Layout, LocalCluster, Size};
+use bulkhead_host::{Host, Runtime, Threads};
+use bulkhead_primitives::{Committee, DeploymentId, Party};
+use bulkhead_protocol::{
+    admin::{Phase, Status},
+    motion::{Bidder, Change, Schedule},
+    operator::Policy,
+};
+use bulkhead_workload::Listing;
+use std::{convert::Infallible, fs, io::Write, path::PathBuf, time::Duration};
+
+const GLANCE: Duration = Duration::from_millis(500);
+
+/// Run a whole cluster on this machine until Ctrl-C
+///
+/// The first time, it makes the operators' keys and files in DIR and holds the ceremony. Later it starts them
+/// again from their disks. A node that ends is started again.
+///
+/// With a program, it also deploys that, makes and admits some bidders in DIR/bidders/, and lists auctions
+/// for each round as it comes.
+#[derive(Debug, clap::Args)]
+pub struct Arguments {
+    /// Where the cluster keeps its files
+    dir: PathBuf,
+    /// A program to deploy
+    file: Option<PathBuf>,
+    /// Worker processes for each operator
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=1024))]
+    workers: u16,
+    /// 7, or 4 [default: as the program declares, or 7]
+    #[arg(long, value_name = "N", value_parser = committee)]
+    operators: Option<Committee>,
+    /// How long each window takes bids. Without it, windows are closed by `bulkhead admin close`
+    #[arg(long, value_name = "SECONDS", value_parser = seconds, requires = "file")]
+    period: Option<Duration>,
+    /// How many bidders to make in each of the program's families
+    #[arg(long, value_name = "N", default_value_t = 3, requires = "file")]
+    members: u16,
+    /// The auctions of every round: a CSV file with a column for each parameter
+    /// [default: one auction, if the program has no parameters]
+    #[arg(long, value_name = "FILE", requires = "file")]
+    auctions: Option<PathBuf>,
+    #[command(flatten)]
+    compilation: Compilation,
+}
+
+fn committee(text: &str) -> Result<Committee, &'static str> {
+    text.parse().ok().and_then(Committee::of_size).ok_or("a cluster has 4 or 7 operators")
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    let rule = arguments.file.as_ref().map(|file| arguments.compilation.compile_file(file)).transpose()?;
+    let auctions = match (&rule, &arguments.auctions) {
+        (Some(rule), Some(file)) => admin::read_auctions(file, rule.interface(), 0)?,
+        (Some(rule), None) if rule.interface().parameters.is_empty() => {
+            vec![Listing { round: 0, auction: 0, parameters: Vec::new() }]
+        }
+        _ => Vec::new(),
+    };
+    let key = files::read_or_create_key(&arguments.dir.join(ADMIN_KEY))?;
+    let lock = fs::File::open(&arguments.dir)?;
+    lock.try_lock().with_context(|| format!("the cluster in {} is up already", arguments.dir.display()))?;
+
+    let runtime = Runtime::new(Threads { light: 1, heavy: 1 })?;
+    let host = runtime.host_without_disk();
+    runtime.block_on(async {
+        let interruption = local::interruption()?;
+        let (layout, launcher) = (Layout(arguments.dir.clone()), local::launcher(&std::env::current_exe()?));
+        let local = if layout.cluster_file().exists() {
+            let cluster = files::read_toml(&layout.cluster_file())?;
+            LocalCluster::reopen(layout, cluster, launcher)?
+        } else {
+            let declared = rule.as_ref().map(|rule| rule.interface().committee);
+            let committee = arguments.operators.or(declared).unwrap_or(Committee::Seven);
+            let size = Size { committee, workers: arguments.workers };
+            LocalCluster::found(layout, size, Policy::default(), key.public(), launcher)?
+        };
+        let admin = Admin::of_all(&host, local.cluster(), &key)?;
+        tokio::select! {
+            biased;
+            () = interruption => Ok(()),
+            Err(error) = keep_running(&host, &local) => Err(error),
+            Err(error) = arguments.serve(&host, &admin, &local, rule.as_ref(), &auctions) => Err(error),
+        }
+    })
+}
+
+async fn keep_running(host: &Host, local: &LocalCluster) -> Result<Infallible> {
+    loop {
+        host.sleep(GLANCE * 2).await;
+        for (node, obituary) in local.check() {
+            eprintln!("{obituary}\nStarting it again.");
+            local.start(node)?;
+        }
+    }
+}
+
+impl Arguments {
+    async fn serve(
+        &self,
+        host: &Host,
+        admin: &Admin,
+        local: &LocalCluster,
+        rule: Option<&Rule>,
+        auctions: &[Listing],
+    ) -> Result<Infallible> {
+        eprintln!("Starting {} processes; their logs are in {}.", local.nodes().len(), self.dir.display());
+        admin.until(admin.committee().quorum(), |status| (status.phase == Phase::Ready).then_some(())).await;
+        let announce = || writeln!(std::io::stdout(), "The cluster is up: {}", local.layout().cluster_file().display());
+        let Some(rule) = rule else {
+            announce()?;
+            return std::future::pending().await;
+        };
+        let deployment = self.deploy(host, admin, rule).await?;
+        let mut round = list_ahead(admin, deployment, auctions, 0).await;
+        eprintln!("`{}` is deployed, and its bidders are in {}.", rule.interface().name, self.dir.join("bidders").display());
+        announce()?;
+        loop {
+            host.sleep(GLANCE).await;
+            round = list_ahead(admin, deployment, auctions, round).await;
+        }
+    }
+
+    /// All of this may have been done before, in which case it changes nothing but the clock.
+    async fn deploy(&self, host: &Host, admin: &Admin, rule: &Rule) -> Result<DeploymentId> {
+        let (interface, name) = (rule.interface(), &rule.interface().name);
+        ensure!(interface.committee == admin.committee(), "the program is for another number of operators");
+        let program = self.compilation.describe(name, rule, crate::access::most_workers(admin.cluster())).into();
+        let deployed = admin.change(Change::Deploy { program, schedule: Schedule::BY_HAND }).await;
+        deployed.context("cannot deploy; a program that has changed needs a new name or a new folder")?;
+        let deployment = admin.deployment(name).await;
+
+        let mut bidders = Vec::new();
+        for (role, declared) in (0..).zip(&interface.roles) {
+            for number in 0..if declared.family { self.members.into() } else { 1 } {
+                let party = Party { number, role };
+                let folder = self.dir.join("bidders").join(interface.party_name(party));
+                let key = home::create(&folder, admin.cluster(), name)?;
+                bidders.push(Bidder { party, key, quota_bytes: admin::QUOTA_BYTES });
+            }
+        }
+        let admitted = admin.change(Change::Admit { deployment, bidders }).await;
+        admitted.context("cannot admit the bidders; was --members another number the first time?")?;
+        if let Some(period) = self.period {
+            let schedule = Schedule { round: open_round(admin, deployment).await, close: host.now() + period, period };
+            admin.change(Change::Reschedule { deployment, schedule }).await?;
+        }
+        Ok(deployment)
+    }
+}
+
+async fn open_round(admin: &Admin, deployment: DeploymentId) -> u64 {
+    admin.agreed(|status: &Status| Some(status.deployments.get(deployment as usize)?.open.round)).await
+}
+
+/// Lists the rounds that are open or nearly so, from `from` on. Gives the first that is still to be listed.
+async fn list_ahead(admin: &Admin, deployment: DeploymentId, auctions: &[Listing], from: u64) -> u64 {
+    let open = open_round(admin, deployment).await;
+    for round in from.max(open)..open + 3 {
+        let parameters = auctions.iter().map(|listing| listing.parameters.clone());
+        if let Err(declined) = admin.list(deployment, round, 0, parameters).await {
+            eprintln!("Round {round} keeps the auctions that it has: {declined}.");
+        }
+    }
+    from.max(open + 3)
+}
