@@ -2,7 +2,10 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
-use std::{collections::{BTreeMap, BTreeSet}, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 /// `report.json`. docs/running.md defines each figure.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -123,7 +126,9 @@ impl SliceReport {
             ensure!(*wrong == 0, "slice {index} got {wrong} wrong results");
             rounds.iter_mut().zip(own).for_each(|(sum, round)| sum.add(round));
         }
-        (0..first.of).find(|index| !seen.contains(index)).map_or(Ok(()), |index| bail!("slice {index} is missing"))?;
+        (0..first.of)
+            .find(|index| !seen.contains(index))
+            .map_or(Ok(()), |index| bail!("slice {index} is missing"))?;
         Ok(Report { and_gates: first.and_gates, ..Report::of(&rounds) })
     }
 }

@@ -100,7 +100,8 @@ pub fn check(central: &Program, mut played: PlayedRound) -> Vec<Difference> {
         let start = |auction| saved.partition_point(|row| row.auction < auction);
         let rows = saved[start(some[0].auction)..start(some[some.len() - 1].auction + 1)].to_vec();
         let (interface, auctions) = (central.interface.clone(), some.to_vec());
-        let part = Workload { interface, members: vec![], rounds: round + 1, window_ms: vec![], auctions, rows };
+        let part =
+            Workload { interface, members: vec![], rounds: round + 1, window_ms: vec![], auctions, rows };
         evaluate(central, &part, 0)
     };
     let each = auctions.len().div_ceil(thread::available_parallelism().map_or(1, usize::from)).max(1);

@@ -122,7 +122,10 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let quorum = admin.committee().quorum();
     let office = Office { host: host.clone(), admin, again, is_alone: voices >= quorum };
     let done = runtime.block_on(host.timeout(patience, office.act(action))).with_context(|| {
-        format!("not done after {} s; it takes {quorum} operators that are up and approve", patience.as_secs())
+        format!(
+            "not done after {} s; it takes {quorum} operators that are up and approve",
+            patience.as_secs()
+        )
     })?;
     Ok(writeln!(std::io::stdout(), "{}", done?)?)
 }
@@ -136,7 +139,8 @@ impl Office {
                 let name = name.unwrap_or_else(|| rule.interface().name.clone());
                 let program = compilation.describe(&name, &rule, access::most_workers(self.admin.cluster()));
                 let done = format!("deployed `{name}`, program {}", program.hash);
-                self.enact(Change::Deploy { program: program.into(), schedule: self.schedule(&clock, 0)? }).await?;
+                self.enact(Change::Deploy { program: program.into(), schedule: self.schedule(&clock, 0)? })
+                    .await?;
                 Ok(done)
             }
             Action::Admit { deployment, bidders, quota } => {
@@ -148,13 +152,17 @@ impl Office {
             }
             Action::Revoke { deployment, party: name } => {
                 let (deployment, interface) = self.find(&deployment).await?;
-                self.enact(Change::Revoke { deployment: deployment.id, party: party(&interface, &name)? }).await?;
+                self.enact(Change::Revoke { deployment: deployment.id, party: party(&interface, &name)? })
+                    .await?;
                 Ok(format!("revoked {name}"))
             }
             Action::List { deployment, file, round } => {
                 let (deployment, interface) = self.find(&deployment).await?;
-                let auctions = read_auctions(&file, &interface, round.unwrap_or(deployment.first_open().round))?;
-                let is_next = |one: &Listing, next: &Listing| (one.round, one.auction + 1) == (next.round, next.auction);
+                let auctions =
+                    read_auctions(&file, &interface, round.unwrap_or(deployment.first_open().round))?;
+                let is_next = |one: &Listing, next: &Listing| {
+                    (one.round, one.auction + 1) == (next.round, next.auction)
+                };
                 for run in auctions.chunk_by(is_next) {
                     let parameters = run.iter().map(|listing| listing.parameters.clone());
                     self.admin.list(deployment.id, run[0].round, run[0].auction, parameters).await?;
@@ -197,7 +205,10 @@ impl Office {
 
     fn schedule(&self, clock: &Clock, round: u64) -> Result<Schedule> {
         let Some(period) = clock.period else { return Ok(Schedule::BY_HAND) };
-        ensure!(self.is_alone || clock.first_close.is_some(), "give --first-close, the same as the others do");
+        ensure!(
+            self.is_alone || clock.first_close.is_some(),
+            "give --first-close, the same as the others do"
+        );
         let first_close = clock.first_close.map(|seconds| Time::default() + Duration::from_secs(seconds));
         Ok(Schedule { round, close: first_close.unwrap_or(self.host.now() + period), period })
     }
@@ -205,7 +216,9 @@ impl Office {
 
 fn party(interface: &Interface, name: &str) -> Result<Party> {
     let example = interface.party_name(Party { number: 0, role: 0 });
-    interface.party_named(name).with_context(|| format!("`{name}` is no party of this program, as {example} is"))
+    interface
+        .party_named(name)
+        .with_context(|| format!("`{name}` is no party of this program, as {example} is"))
 }
 
 fn read_bidder(interface: &Interface, text: &str, quota_bytes: u64) -> Result<Bidder> {

@@ -171,7 +171,9 @@ impl Bidder {
         let closes_in_s = (close != Time::NEVER).then(|| close.since(self.host.now()).as_secs());
         for (auction, words) in self.patiently(self.client.auctions(round, Interest::All)).await? {
             let parameters = interface.words_to_json(&interface.parameter_shape(), &words);
-            print(&json!({"round": round, "auction": auction, "parameters": parameters, "closes_in_s": closes_in_s}))?;
+            print(
+                &json!({"round": round, "auction": auction, "parameters": parameters, "closes_in_s": closes_in_s}),
+            )?;
         }
         Ok(())
     }
@@ -223,7 +225,8 @@ impl Bidder {
         let (Window { round, .. }, _) = self.window(None).await?;
         let give_up = self.host.now() + self.patience;
         let mut sheets = self.client.sheets(round).await?;
-        while sheets.iter().any(|it| it.fate.is_none() && it.objection.is_none()) && self.host.now() < give_up {
+        while sheets.iter().any(|it| it.fate.is_none() && it.objection.is_none()) && self.host.now() < give_up
+        {
             self.host.sleep(GLANCE).await;
             sheets = self.client.sheets(round).await?;
         }
@@ -271,10 +274,12 @@ impl Bidder {
             }
             match &result.ending {
                 Ending::Abort { guilty } => {
-                    (line["outcome"], line["guilty"]) = ("abort".into(), interface.party_name(*guilty).into());
+                    (line["outcome"], line["guilty"]) =
+                        ("abort".into(), interface.party_name(*guilty).into());
                 }
                 Ending::Result { public, private } => {
-                    (line["outcome"], line["public"]) = ("result".into(), self.client.engine().public(public)?.into());
+                    (line["outcome"], line["public"]) =
+                        ("result".into(), self.client.engine().public(public)?.into());
                     if let Some(private) = private {
                         line["private"] = json!({interface.party_name(self.client.party()): private});
                     }

@@ -69,7 +69,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
     // A host's own name often resolves, on that host, to an address that others cannot reach.
     let listen = |address: &str| {
         let (host, port) = address.rsplit_once(':')?;
-        let is_address = host.starts_with('[') || host == "localhost" || host.parse::<std::net::IpAddr>().is_ok();
+        let is_address =
+            host.starts_with('[') || host == "localhost" || host.parse::<std::net::IpAddr>().is_ok();
         (!is_address).then(|| format!("0.0.0.0:{port}"))
     };
     layout.write(&sites, Policy { cold, ..Policy::default() }, listen)?;

@@ -20,11 +20,13 @@ macro_rules! subcommands {
 // For the author of a rule.
 
 // For trying a rule on one machine.
-pub mod up;
-pub mod merge;
 pub mod audit;
+pub mod demo;
 pub mod eval;
+pub mod load;
+pub mod merge;
 pub mod run;
+pub mod up;
 
 // For a bidder.
 pub mod bidder;
@@ -43,11 +45,12 @@ subcommands! {
     // For the author of a rule.
 
     // For trying a rule on one machine.
-    Eval => eval,
-    Up => up,
-    Merge => merge,
+    Demo => demo,
     Run => run,
     Audit => audit,
+    Up => up,
+    Load => load,
+    Merge => merge,
 
     // For a bidder.
     Bidder => bidder,

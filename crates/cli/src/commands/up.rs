@@ -114,14 +114,19 @@ impl Arguments {
     ) -> Result<Infallible> {
         eprintln!("Starting {} processes; their logs are in {}.", local.nodes().len(), self.dir.display());
         admin.until(admin.committee().quorum(), |status| (status.phase == Phase::Ready).then_some(())).await;
-        let announce = || writeln!(std::io::stdout(), "The cluster is up: {}", local.layout().cluster_file().display());
+        let announce =
+            || writeln!(std::io::stdout(), "The cluster is up: {}", local.layout().cluster_file().display());
         let Some(rule) = rule else {
             announce()?;
             return std::future::pending().await;
         };
         let deployment = self.deploy(host, admin, rule).await?;
         let mut round = list_ahead(admin, deployment, auctions, 0).await;
-        eprintln!("`{}` is deployed, and its bidders are in {}.", rule.interface().name, self.dir.join("bidders").display());
+        eprintln!(
+            "`{}` is deployed, and its bidders are in {}.",
+            rule.interface().name,
+            self.dir.join("bidders").display()
+        );
         announce()?;
         loop {
             host.sleep(GLANCE).await;
@@ -133,7 +138,8 @@ impl Arguments {
     async fn deploy(&self, host: &Host, admin: &Admin, rule: &Rule) -> Result<DeploymentId> {
         let (interface, name) = (rule.interface(), &rule.interface().name);
         ensure!(interface.committee == admin.committee(), "the program is for another number of operators");
-        let program = self.compilation.describe(name, rule, crate::access::most_workers(admin.cluster())).into();
+        let program =
+            self.compilation.describe(name, rule, crate::access::most_workers(admin.cluster())).into();
         let deployed = admin.change(Change::Deploy { program, schedule: Schedule::BY_HAND }).await;
         deployed.context("cannot deploy; a program that has changed needs a new name or a new folder")?;
         let deployment = admin.deployment(name).await;
@@ -150,7 +156,8 @@ impl Arguments {
         let admitted = admin.change(Change::Admit { deployment, bidders }).await;
         admitted.context("cannot admit the bidders; was --members another number the first time?")?;
         if let Some(period) = self.period {
-            let schedule = Schedule { round: open_round(admin, deployment).await, close: host.now() + period, period };
+            let schedule =
+                Schedule { round: open_round(admin, deployment).await, close: host.now() + period, period };
             admin.change(Change::Reschedule { deployment, schedule }).await?;
         }
         Ok(deployment)

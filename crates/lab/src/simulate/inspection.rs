@@ -21,7 +21,7 @@ const ASK_AGAIN: Duration = Duration::from_millis(500);
 pub async fn ledger(admin: &Admin) -> Result<Ledger> {
     let mut ledger = Ledger::new(admin.genesis().await.statement).context("the genesis is malformed")?;
     let mut verifier = Verifier::new(ledger.roster());
-    let take = |encoded: &bytes::Bytes| {
+    let take = |encoded: &[u8]| {
         let next: Final = codec::decode(encoded).ok()?;
         verifier.extend(&next).ok()?;
         for entry in next.entries().filter_map(|entry| codec::decode(entry).ok()) {

@@ -1,0 +1,127 @@
+use super::run::seconds;
+use crate::{access, deployment::Compilation, files};
+use anyhow::{Context, Result, anyhow, ensure};
+use bulkhead_client::Admin;
+use bulkhead_harness::{
+    play::{Happening, Play, PlayedRound, play},
+    report::{Report, SliceReport},
+    run::client_threads,
+    slice::{self, Slice},
+};
+use bulkhead_host::Runtime;
+use bulkhead_protocol::genesis::Cluster;
+use bulkhead_workload::Tidewater;
+use std::{fs, io::Write, path::PathBuf, sync::Arc, time::Duration};
+
+/// Play one slice of a generated load against a running cluster, and check every result
+///
+/// Run it on each load machine with the same arguments but for --slice. The sizes are those of the whole load.
+/// The clock starts once all slices are connected, and no slice waits for the cluster from then on. The
+/// machines' clocks must agree. `bulkhead merge` adds up their reports.
+#[derive(Debug, clap::Args)]
+pub struct Arguments {
+    /// lane.bh, capacity.bh, market.bh or tender.bh
+    file: PathBuf,
+    /// The cluster's cluster.toml
+    #[arg(long, value_name = "FILE")]
+    cluster: PathBuf,
+    #[command(flatten)]
+    admins: access::AdminKeys,
+    /// A name that the cluster has not deployed yet
+    #[arg(long)]
+    name: String,
+    /// Which slice this is, from 0, and how many there are
+    #[arg(long, value_name = "I/N", default_value = "0/1", value_parser = fraction)]
+    slice: (u32, u32),
+    /// Where to write this slice's report
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+    /// How long each round takes bids
+    #[arg(long, value_name = "SECONDS", value_parser = seconds)]
+    window: Duration,
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    rounds: u64,
+    /// In each round
+    #[arg(long, value_name = "N", default_value_t = Tidewater::default().auctions)]
+    auctions: u32,
+    /// The mean for one auction
+    #[arg(long, value_name = "N", default_value_t = Tidewater::default().bids)]
+    bids: u32,
+    #[arg(long, value_name = "N", default_value_t = Tidewater::default().carriers)]
+    carriers: u32,
+    /// Each party takes about ten open files
+    #[arg(long, value_name = "N", default_value_t = Tidewater::default().shippers)]
+    shippers: u32,
+    /// The moments in a round at which a party may send
+    #[arg(long, value_name = "N", default_value_t = Tidewater::default().sheets)]
+    sheets: u32,
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+    /// Sign and send every bid as a sheet of its own
+    #[arg(long)]
+    singly: bool,
+    /// Give up when any one step is overdue by this much
+    #[arg(long, value_name = "SECONDS", default_value = "600", value_parser = seconds)]
+    patience: Duration,
+    #[command(flatten)]
+    compilation: Compilation,
+}
+
+fn fraction(text: &str) -> Result<(u32, u32), &'static str> {
+    let parsed = text.split_once('/').and_then(|(index, of)| Some((index.parse().ok()?, of.parse().ok()?)));
+    parsed.filter(|(index, of)| index < of).ok_or("expected I/N with I below N, as in 0/4")
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    let Arguments { rounds, auctions, bids, carriers, shippers, sheets, seed, slice: (index, of), .. } =
+        arguments;
+    ensure!(
+        of <= auctions.min(carriers).min(shippers),
+        "each slice needs an auction, a carrier and a shipper"
+    );
+    let rule = arguments.compilation.compile_file(&arguments.file)?;
+    let central =
+        bulkhead_language::lower(&rule.source).map_err(|_| anyhow!("the program does not compile"))?;
+    let whole = Tidewater { rounds, auctions, bids, carriers, shippers, sheets, seed, equivocate: 0.0 };
+    let script = Arc::new(Slice::new(whole, rule.interface(), index, of)?);
+
+    let cluster: Cluster = files::read_toml(&arguments.cluster)?;
+    let beside = std::path::absolute(&arguments.out)?.with_file_name("");
+    let disks = tempfile::Builder::new().prefix("bidders-").tempdir_in(&beside);
+    let disks = disks.with_context(|| format!("cannot write in {}", beside.display()))?;
+    let runtime = Arc::new(Runtime::new(client_threads())?);
+    let (host, folder, threads) = (runtime.host_without_disk(), disks.path().to_owned(), runtime.clone());
+    let setting = Play {
+        admin: Admin::new(&host, &cluster, arguments.admins.read(&arguments.cluster, &cluster)?)?,
+        host,
+        host_of: Box::new(move |party| threads.host(folder.join(party.to_word().to_string()))),
+        program: arguments.compilation.describe(&arguments.name, &rule, access::most_workers(&cluster)),
+        cluster,
+        engine: rule.engine,
+        window: Some(arguments.window),
+        singly: arguments.singly,
+        patience: arguments.patience,
+        listener: Arc::new(|happening| {
+            if let Happening::Step(what) = happening {
+                eprintln!("{what}");
+            }
+        }),
+    };
+
+    let mut report = SliceReport { deployment: arguments.name, index, of, ..SliceReport::default() };
+    let keep = |round: PlayedRound| {
+        eprintln!("round {}: close to result: {}", round.round, round.figures.close_to_result.percentiles());
+        report.rounds.push(round.figures.clone());
+        report.and_gates += round.and_gates;
+        let wrong = slice::check(&central, round);
+        wrong.iter().take(3).for_each(|difference| eprintln!("{difference}"));
+        report.wrong += wrong.len() as u64;
+    };
+    let played = runtime.block_on(play(setting, script, keep))?;
+    let written = fs::write(&arguments.out, serde_json::to_string(&report)? + "\n");
+    written.with_context(|| format!("cannot write {}", arguments.out.display()))?;
+    runtime.block_on(played.retire())?;
+    writeln!(std::io::stdout(), "{}", Report { and_gates: report.and_gates, ..Report::of(&report.rounds) })?;
+    ensure!(report.wrong == 0, "{} results are wrong", report.wrong);
+    Ok(())
+}
