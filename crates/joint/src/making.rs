@@ -137,13 +137,13 @@ impl Making {
         let part = match (want, own.products.clone(), &own.claim) {
             (Want::Products, Some(products), _) => Part::Products { products },
             (Want::Claim, Some(products), Some(claim)) => Part::Claim { claim: claim.clone(), products },
-            (Want::Answers, Some(_), Some(_)) => {
+            (Want::Answers { .. }, Some(_), Some(_)) => {
                 let answer = |prover| Some((prover, self.answer(context.me, prover)?.clone()));
                 Part::Answers(context.peers().filter_map(answer).collect())
             }
             _ => return,
         };
-        let bytes = if want == Want::Answers { 0 } else { context.shape.block_bytes() };
+        let bytes = if matches!(part, Part::Answers(_)) { 0 } else { context.shape.block_bytes() };
         context.resend(to, bytes, || context.frame(&self.message(part)));
     }
 
@@ -154,7 +154,7 @@ impl Making {
     /// Does what a peer needs of us and we have not done yet.
     fn help(&mut self, context: &Context, want: Want) {
         self.start_proving(context);
-        if want == Want::Answers && self.operators[context.me].claim.is_some() {
+        if want == (Want::Answers { stuck: true }) && self.operators[context.me].claim.is_some() {
             // We cannot answer a claim that never reached us, and if we have finished nothing else asks for it.
             self.stuck = true;
             let silent =
@@ -166,18 +166,18 @@ impl Making {
     /// Asks a peer whose messages are known to have gone astray, unless we already have.
     pub fn ask_once(&mut self, context: &Context, peer: OperatorId) {
         if !self.finished && !std::mem::replace(&mut self.operators[peer].asked, true) {
-            self.ask(context, peer);
+            self.ask(context, peer, false);
         }
     }
 
     pub fn retry(&mut self, context: &Context) {
         if !self.finished && self.overdue.tick() {
             self.stuck |= self.proving;
-            context.peers().for_each(|peer| self.ask(context, peer));
+            context.peers().for_each(|peer| self.ask(context, peer, true));
         }
     }
 
-    fn ask(&self, context: &Context, peer: OperatorId) {
+    fn ask(&self, context: &Context, peer: OperatorId, stuck: bool) {
         let want = |want| context.send(peer, &self.message(Part::Want(want)));
         if !self.proving {
             if self.operators[peer].products.is_none() {
@@ -194,7 +194,7 @@ impl Making {
             .peers()
             .any(|prover| prover != peer && undecided(prover) && self.answer(peer, prover).is_none())
         {
-            want(Want::Answers);
+            want(Want::Answers { stuck });
         }
     }
 

@@ -68,7 +68,10 @@ pub enum Part {
 pub enum Want {
     Products,
     Claim,
-    Answers,
+    /// One who is `stuck` has waited in vain, and is not merely catching up.
+    Answers {
+        stuck: bool,
+    },
 }
 
 impl Message {

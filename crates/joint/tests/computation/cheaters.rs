@@ -1,0 +1,212 @@
+//! Operators 0 and 1 run the honest code, and alter what it sends.
+
+use crate::{
+    NOBODY,
+    cluster::{Cluster, circuit_ands, simulate},
+    is_claim, is_products,
+};
+use bulkhead_joint::wire::{Message, Part};
+use bulkhead_primitives::{Committee::Seven, OperatorId, Signature};
+use bulkhead_sharing::Large;
+use std::{sync::Arc, time::Duration};
+
+/// Who is accused after a run in which the five honest operators finished.
+fn accused_after(
+    mut cheat: impl FnMut(&Cluster, u8, u8, Message) -> Option<Message> + Send + 'static,
+) -> Vec<u8> {
+    simulate(Seven, 1, |cluster, world| async move {
+        cluster.tamper(move |cluster, from, to, message| match (from, to) {
+            (0 | 1, 2..) => cheat(cluster, from, to, message),
+            _ => Some(message),
+        });
+        cluster.start(0..7);
+        let _cheaters = cluster.evaluate(0..2);
+        cluster.evaluate(2..7).await;
+        world.sleep(Duration::from_secs(1)).await;
+        cluster.accused()
+    })
+}
+
+fn is_vector(message: &Message) -> bool {
+    matches!(message, Message::Vector { .. })
+}
+
+#[test]
+fn wrong_shares_are_named() {
+    let cheat = |cluster: &Cluster, from, _, message| {
+        Some(if is_vector(&message) { cluster.spoil(from, message) } else { message })
+    };
+    assert_eq!(accused_after(cheat), [0, 1]);
+}
+
+#[test]
+fn one_wrong_vector_to_one_peer_is_named_even_if_it_is_the_last() {
+    let last = simulate(Seven, 1, |cluster, _| async move {
+        cluster.start(0..7);
+        cluster.evaluate(0..7).await;
+        let index = |(_, _, message)| {
+            if let Message::Vector { name, .. } = message { Some(name.index) } else { None }
+        };
+        cluster.take_sent().into_iter().filter_map(index).max().unwrap()
+    });
+    for index in [0, 17, last] {
+        let accused = accused_after(move |cluster, from, to, message| match &message {
+            Message::Vector { name, .. } if (from, to, name.index) == (1, 4, index) => {
+                Some(cluster.spoil(from, message))
+            }
+            _ => Some(message),
+        });
+        assert_eq!(accused, [1]);
+    }
+}
+
+#[test]
+fn a_liar_is_named_although_its_accomplice_signs_nothing_truly() {
+    let accused = accused_after(|cluster, from, _, message| match message {
+        Message::Vector { name, shares, .. } if from == 0 => {
+            Some(Message::Vector { name, signature: Signature([0; 64]), shares })
+        }
+        Message::Vector { .. } => Some(cluster.spoil(from, message)),
+        _ => Some(message),
+    });
+    assert_eq!(accused, [1]);
+}
+
+#[test]
+fn lies_under_a_false_signature_or_of_a_wrong_length_harm_nobody() {
+    let accused = accused_after(|cluster, from, to, mut message| match message.bulk_mut() {
+        Some(bulk) if from == 0 => {
+            bulk.truncate(bulk.len() - [1, 192][usize::from(to % 2)]);
+            Some(message)
+        }
+        _ => Some(cluster.spoil(0, message)),
+    });
+    assert_eq!(accused, NOBODY);
+}
+
+#[test]
+fn wrong_triples_are_named() {
+    let cheat = |cluster: &Cluster, from, _, message| {
+        Some(if is_vector(&message) { message } else { cluster.spoil(from, message) })
+    };
+    assert_eq!(accused_after(cheat), [0, 1]);
+}
+
+#[test]
+fn products_that_differ_from_the_proved_ones_are_not_used() {
+    let accused = accused_after(|cluster, from, _, mut message| {
+        let spoilt = cluster.spoil(from, message.clone()).bulk_mut().cloned();
+        // Operator 0 sends false products and then a true claim; operator 1 a true claim with false products.
+        if is_products(&message) || (from == 1 && is_claim(&message)) {
+            *message.bulk_mut()? = spoilt?;
+        }
+        Some(message)
+    });
+    assert_eq!(accused, NOBODY);
+}
+
+#[test]
+fn different_claims_to_different_peers_frame_nobody() {
+    let accused = accused_after(|cluster, from, to, message| match message {
+        _ if is_products(&message) => None,
+        _ if is_claim(&message) && (from + to) % 2 == 0 => Some(cluster.spoil(from, message)),
+        _ => Some(message),
+    });
+    assert!(accused.iter().all(|&accused| accused < 2));
+}
+
+#[test]
+fn false_answers_are_named() {
+    let accused = accused_after(|cluster, from, _, mut message| {
+        if let Message::Block { part: Part::Answers(answers), .. } = &mut message {
+            for (_, answer) in answers {
+                answer.statement.shares[2] = answer.statement.shares[2] + Large::ONE;
+                *answer = cluster.sign(from, answer.statement.clone());
+            }
+        }
+        (!is_products(&message)).then_some(message)
+    });
+    assert_eq!(accused, [0, 1]);
+}
+
+/// Operators 2 and 3 pass the all-seven check, and must still prove and answer for the other three.
+#[test]
+fn products_shown_to_two_honest_operators_only_stop_nobody() {
+    for stormy in [false, true] {
+        simulate(Seven, 2, |cluster, world| async move {
+            cluster.tamper(|_, from, to, message| {
+                (from >= 2 || to < 2 || (to < 4 && is_products(&message))).then_some(message)
+            });
+            if stormy {
+                cluster.storm();
+            }
+            cluster.start(0..7);
+            (0..7).for_each(|operator| cluster.operator(operator).want(circuit_ands()));
+            world.sleep(Duration::from_millis(100)).await;
+            assert!(
+                stormy || (cluster.operator(2).ready_ands() > 0 && cluster.operator(4).ready_ands() == 0)
+            );
+            cluster.evaluate(2..7).await;
+        });
+    }
+}
+
+/// An answer to an honest proof with altered products would reveal the triples.
+#[test]
+fn a_relayed_and_altered_proof_is_never_answered() {
+    simulate(Seven, 3, |cluster, _| async move {
+        cluster.tamper(|cluster, from, to, message| {
+            if from == 2 && to == 3 && is_claim(&message) {
+                let mut forged = cluster.spoil(0, message.clone());
+                (3..7).for_each(|victim| cluster.post(0, victim, &forged));
+                if let Message::Block { part: Part::Claim { claim, .. }, .. } = &mut forged {
+                    Arc::make_mut(claim).signer = OperatorId(2);
+                }
+                (3..7).for_each(|victim| cluster.post(1, victim, &forged));
+            }
+            Some(message)
+        });
+        cluster.start(2..7);
+        cluster.evaluate(2..7).await;
+
+        let (mut tags, mut answered) = (Vec::new(), Vec::new());
+        for (_, _, message) in cluster.take_sent() {
+            match message {
+                Message::Block { part: Part::Claim { claim, .. }, .. } => tags.push(claim.statement.tag()),
+                Message::Block { part: Part::Answers(answers), .. } => answered.extend(answers),
+                _ => {}
+            }
+        }
+        assert!(
+            !answered.is_empty() && answered.iter().all(|(_, answer)| tags.contains(&answer.statement.claim))
+        );
+    });
+}
+
+#[test]
+fn a_named_operator_is_not_paid_for_again() {
+    simulate(Seven, 4, |cluster, _| async move {
+        cluster.tamper(|cluster, from, _, message| {
+            Some(if from == 0 { cluster.spoil(0, message) } else { message })
+        });
+        cluster.start(0..7);
+        (1..7).for_each(|operator| cluster.operator(operator).name(OperatorId(0)));
+        let _cheater = cluster.evaluate([0]);
+        cluster.evaluate(1..7).await;
+        let answers_the_cheater = |(from, _, message): &(u8, u8, Message)| {
+            *from != 0
+                && matches!(message, Message::Block { part: Part::Answers(answers), .. } if answers.iter().any(|(prover, _)| prover.0 == 0))
+        };
+        assert!(!cluster.take_sent().iter().any(answers_the_cheater));
+        assert_eq!(cluster.accused(), NOBODY);
+    });
+}
+
+#[test]
+fn a_named_operator_that_behaves_still_makes_up_a_quorum() {
+    simulate(Seven, 5, |cluster, _| async move {
+        cluster.start(0..5);
+        (1..5).for_each(|operator| cluster.operator(operator).name(OperatorId(0)));
+        cluster.evaluate(0..5).await;
+    });
+}

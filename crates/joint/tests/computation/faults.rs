@@ -1,0 +1,178 @@
+//! Honest operators that are dead, late, forgetful or badly connected.
+
+use crate::{
+    NOBODY,
+    cluster::{circuit_ands, simulate},
+    is_claim, is_products,
+};
+use bulkhead_joint::wire::{Message, Part};
+use bulkhead_primitives::Committee::{Four, Seven};
+use std::{collections::BTreeMap, time::Duration};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+#[test]
+fn a_healthy_committee_proves_nothing_and_sends_nothing_twice() {
+    for committee in [Four, Seven] {
+        simulate(committee, 1, |cluster, _| async move {
+            let everyone = 0..committee.size() as u8;
+            cluster.start(everyone.clone());
+            cluster.evaluate(everyone).await;
+            let mut sent = cluster.take_sent();
+            assert!(!sent.iter().any(|(_, _, message)| is_claim(message)));
+            sent.retain(|(_, _, message)| matches!(message, Message::Vector { .. }));
+            let distinct: std::collections::BTreeSet<_> =
+                sent.iter().map(|(from, to, message)| (from, to, message.encode(&[]))).collect();
+            assert_eq!(distinct.len(), sent.len());
+        });
+    }
+}
+
+#[test]
+fn a_bare_quorum_gets_the_same_result_and_waits_for_the_dead_only_once() {
+    for committee in [Four, Seven] {
+        let run = |operators: std::ops::Range<u8>| {
+            simulate(committee, 2, |cluster, world| async move {
+                cluster.start(operators.clone());
+                let result = cluster.evaluate(operators.clone()).await;
+                (result, world.paths().get("joint-proofs").copied().unwrap_or(0), cluster.take_sent())
+            })
+        };
+        let (healthy, _, _) = run(0..committee.size() as u8);
+        let (degraded, gave_up, sent) = run(committee.faults() as u8..committee.size() as u8);
+        assert_eq!((degraded, gave_up), (healthy, committee.quorum() as u64));
+        let late = |message: &Message| matches!(message, Message::Block { index: 8.., .. });
+        assert!(sent.iter().any(|(_, _, message)| late(message) && is_claim(message)));
+        assert!(!sent.iter().any(|(_, _, message)| late(message) && is_products(message)));
+    }
+}
+
+#[test]
+fn a_pool_that_is_made_ahead_needs_no_more_blocks() {
+    simulate(Seven, 3, |cluster, world| async move {
+        cluster.start(0..7);
+        // Three who want it are enough to draw the others in.
+        (0..3).for_each(|operator| cluster.operator(operator).want(circuit_ands()));
+        world.sleep(5 * SECOND).await;
+        assert!((0..7).all(|operator| cluster.operator(operator).ready_ands() >= circuit_ands()));
+        cluster.take_sent();
+        cluster.evaluate(0..7).await;
+        assert!(cluster.take_sent().iter().all(|(_, _, message)| matches!(message, Message::Vector { .. })));
+        assert_eq!(cluster.operator(0).ready_ands(), 0);
+    });
+}
+
+#[test]
+fn a_pool_that_runs_dry_after_two_have_died_is_refilled() {
+    simulate(Seven, 4, |cluster, world| async move {
+        cluster.start(0..7);
+        (0..7).for_each(|operator| cluster.operator(operator).want(circuit_ands() / 2));
+        world.sleep(5 * SECOND).await;
+        cluster.kill(0);
+        cluster.kill(3);
+        cluster.evaluate([1, 2, 4, 5, 6]).await;
+    });
+}
+
+#[test]
+fn proofs_stop_when_everyone_is_back() {
+    simulate(Seven, 5, |cluster, world| async move {
+        cluster.start(0..6);
+        (0..6).for_each(|operator| cluster.operator(operator).want(circuit_ands() / 4));
+        world.sleep(5 * SECOND).await;
+        cluster.start([6]);
+        world.sleep(5 * SECOND).await;
+        (0..7).for_each(|operator| cluster.operator(operator).want(circuit_ands()));
+        world.sleep(5 * SECOND).await;
+        cluster.take_sent();
+        (0..7).for_each(|operator| cluster.operator(operator).want(2 * circuit_ands()));
+        world.sleep(5 * SECOND).await;
+        let sent = cluster.take_sent();
+        assert!(sent.iter().any(|(_, _, message)| is_products(message)));
+        assert!(!sent.iter().any(|(_, _, message)| is_claim(message)));
+    });
+}
+
+#[test]
+fn storms_cost_only_time() {
+    for seed in 0..12 {
+        let committee = if seed % 3 == 0 { Four } else { Seven };
+        simulate(committee, seed, |cluster, _| async move {
+            let alive = (seed % 2) as u8 * committee.faults() as u8..committee.size() as u8;
+            cluster.storm();
+            cluster.start(alive.clone());
+            cluster.evaluate(alive).await;
+            assert_eq!(cluster.accused(), NOBODY);
+        });
+    }
+}
+
+#[test]
+fn a_laggard_catches_up_without_waiting_for_each_layer() {
+    simulate(Seven, 6, |cluster, world| async move {
+        cluster.start(0..5);
+        let result = cluster.evaluate(0..5).await;
+        cluster.start([5]);
+        assert_eq!(cluster.evaluate([5]).await, result);
+        assert_eq!(world.paths().get("joint-ask-vectors"), None);
+    });
+}
+
+/// Five run ahead of two laggards, two of the five fall silent, and the laggards are needed.
+#[test]
+fn laggards_take_over_from_two_who_fall_silent() {
+    simulate(Seven, 7, |cluster, world| async move {
+        cluster.start(0..7);
+        let late = |message: &Message| matches!(message, Message::Vector { name, .. } if name.index >= 30);
+        cluster.tamper(move |_, from, to, message| {
+            (to < 5 && from < 5 && !(from < 2 && late(&message))).then_some(message)
+        });
+        let (_silent, ahead, laggards) =
+            (cluster.evaluate(0..2), cluster.evaluate(2..5), cluster.evaluate(5..7));
+        world.sleep(20 * SECOND).await;
+        assert!(!ahead.is_finished() && cluster.take_sent().iter().any(|(_, _, message)| late(message)));
+        cluster.kill(0);
+        cluster.kill(1);
+        cluster.tamper(|_, from, _, message| (from >= 2).then_some(message));
+        assert_eq!(ahead.await, laggards.await);
+    });
+}
+
+#[test]
+fn operators_that_restart_with_nothing_send_the_same_bytes() {
+    for seed in 0..4 {
+        simulate(Seven, seed, |cluster, world| async move {
+            cluster.storm();
+            cluster.start(0..5);
+            let mut lives: Vec<_> = (0..5).map(|operator| cluster.evaluate([operator])).collect();
+            for operator in 0..5 {
+                world.sleep(3 * SECOND).await;
+                cluster.start([operator]);
+                lives[usize::from(operator)] = cluster.evaluate([operator]);
+            }
+            futures::future::join_all(lives).await;
+
+            let mut said = BTreeMap::new();
+            for (from, _, message) in cluster.take_sent() {
+                let place = match &message {
+                    Message::Vector { name, .. } => ("vector", name.stream, name.index),
+                    Message::Block { stream, index, part: Part::Claim { .. } } => ("claim", *stream, *index),
+                    Message::Block { stream, index, part: Part::Products { .. } } => {
+                        ("products", *stream, *index)
+                    }
+                    _ => continue,
+                };
+                assert!(*said.entry((from, place)).or_insert_with(|| message.clone()) == message);
+            }
+            assert_eq!(cluster.accused(), NOBODY);
+        });
+    }
+}
+
+#[test]
+fn streams_are_handed_out_once() {
+    simulate(Four, 8, |cluster, _| async move {
+        cluster.start([0]);
+        assert!(cluster.streams(0).is_some() && cluster.streams(0).is_none());
+    });
+}

@@ -1,0 +1,20 @@
+//! Whole committees in the simulator. A test that cannot finish fails at the simulator's time limit.
+
+#![expect(clippy::unwrap_used, reason = "the tests' helpers are tests too")]
+
+mod cheaters;
+mod cluster;
+mod faults;
+mod limits;
+
+use bulkhead_joint::wire::{Message, Part};
+
+const NOBODY: [u8; 0] = [];
+
+fn is_claim(message: &Message) -> bool {
+    matches!(message, Message::Block { part: Part::Claim { .. }, .. })
+}
+
+fn is_products(message: &Message) -> bool {
+    matches!(message, Message::Block { part: Part::Products { .. }, .. })
+}
