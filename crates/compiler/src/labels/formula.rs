@@ -7,21 +7,19 @@
 //! Distinct principals may turn out to be one party at run time. That only makes more formulas true, on
 //! both sides of an implication, so what is proved here for distinct parties holds for equal ones.
 
-use serde::{Deserialize, Serialize};
-
 /// A formula with more least coalitions, or a coalition with more members, is approximated or refused.
 const MAX_COALITIONS: usize = 24;
 const MAX_MEMBERS: usize = 12;
 
 /// A party that is known by the value that holds it: a parameter, a bid's sender, a released winner.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Principal {
     pub id: u32,
     /// Known only when the runtime vouches for it. A party that came in as data may be anyone.
     pub role: Option<u8>,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Member {
     This(Principal),
     Any(u8),
@@ -42,7 +40,7 @@ impl Member {
 }
 
 /// Some bidders and a number of operators who pool what they know and act together.
-#[derive(Debug, Clone, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Coalition {
     pub operators: u8,
     /// Sorted, and none includes another.
@@ -68,7 +66,7 @@ impl Coalition {
 }
 
 /// A set of coalitions that is closed under adding members.
-#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub struct Formula {
     least: Vec<Coalition>,
 }
@@ -87,12 +85,20 @@ impl Formula {
         Self { least: vec![Coalition { operators: count, members: Vec::new() }] }
     }
 
-    pub fn member(member: Member) -> Self {
-        Self { least: vec![Coalition { operators: 0, members: vec![member] }] }
+    pub fn coalition(members: Vec<Member>) -> Self {
+        Self { least: vec![Coalition::new(0, members)] }
     }
 
     pub fn party(principal: Principal) -> Self {
-        Self::member(Member::This(principal))
+        Self::coalition(vec![Member::This(principal)])
+    }
+
+    pub fn any(role: u8) -> Self {
+        Self::coalition(vec![Member::Any(role)])
+    }
+
+    pub fn every(role: u8) -> Self {
+        Self::coalition(vec![Member::Every(role)])
     }
 
     pub fn of(mut all: Vec<Coalition>) -> Self {
@@ -142,12 +148,12 @@ impl Formula {
         })
     }
 
-    /// Puts a formula in the place of each principal for which `replace` gives one.
-    pub fn substitute(&self, replace: impl Fn(Principal) -> Option<Self>) -> Self {
+    /// Puts a formula in the place of each principal.
+    pub fn substitute(&self, replace: impl Fn(Principal) -> Self) -> Self {
         let coalitions = self.least.iter().flat_map(|least| {
             let replaced = least.members.iter().map(|&member| match member {
-                Member::This(principal) => replace(principal).unwrap_or_else(|| Self::member(member)),
-                Member::Any(_) | Member::Every(_) => Self::member(member),
+                Member::This(principal) => replace(principal),
+                Member::Any(_) | Member::Every(_) => Self::coalition(vec![member]),
             });
             replaced.fold(Self::operators(least.operators), |all, next| all.and(&next)).least
         });
@@ -172,9 +178,9 @@ mod tests {
     #[test]
     fn one_carrier_is_not_another() {
         assert!(!carrier(1).implies(&carrier(2)));
-        assert!(carrier(1).implies(&Formula::member(Member::Any(0))));
-        assert!(!Formula::member(Member::Any(0)).implies(&carrier(1)));
-        assert!(Formula::member(Member::Every(0)).implies(&carrier(1).and(&carrier(2))));
+        assert!(carrier(1).implies(&Formula::any(0)));
+        assert!(!Formula::any(0).implies(&carrier(1)));
+        assert!(Formula::every(0).implies(&carrier(1).and(&carrier(2))));
     }
 
     #[test]
@@ -191,8 +197,8 @@ mod tests {
         };
         let mut leaves = vec![
             (Formula::no_one(), 0),
-            (Formula::member(Member::Any(0)), meaning(&|bidders, _| bidders != 0)),
-            (Formula::member(Member::Every(0)), meaning(&|bidders, _| bidders == 15)),
+            (Formula::any(0), meaning(&|bidders, _| bidders != 0)),
+            (Formula::every(0), meaning(&|bidders, _| bidders == 15)),
         ];
         leaves.extend((0..2).map(|id| (carrier(id), meaning(&|bidders, _| bidders >> id & 1 == 1))));
         leaves.extend((0..4).map(|k| (Formula::operators(k), meaning(&|_, operators| operators >= k))));

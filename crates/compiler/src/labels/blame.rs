@@ -1,0 +1,136 @@
+//! Why a value is too secret or too little trusted: the shortest chain of flows from where that began.
+
+use super::{
+    Label, Labels,
+    flows::{Change, Node},
+    formula::{Formula, Principal},
+    parties::Crossing,
+    words::Words,
+    written::Half,
+};
+use bulkhead_language::{
+    Diagnostic,
+    ir::{Program, Var},
+};
+use std::collections::{BTreeMap, VecDeque};
+
+/// A longer chain is shown with its middle left out.
+const MAX_NAMES: usize = 8;
+
+/// Nodes in the order of the flow, from the source to the value that failed.
+pub struct Chain {
+    half: Half,
+    /// Each with whether the flow into it was implicit.
+    steps: Vec<(Node, bool)>,
+}
+
+/// Whether a label falls short: `bound` is who would read it, or who may corrupt it.
+fn violates(label: &Label, half: Half, bound: &Formula) -> bool {
+    match half {
+        Half::Read => !bound.implies(&label.readers),
+        Half::Trust => !label.corrupters.implies(bound),
+    }
+}
+
+impl Chain {
+    pub fn to(labels: &mut Labels, value: Var, half: Half, bound: &Formula) -> Self {
+        let mut onward: BTreeMap<Node, Option<(Node, bool)>> = [(value.index(), None)].into();
+        let mut queue = VecDeque::from([(value.index(), bound.clone())]);
+        let mut source = value.index();
+        while let Some((node, bound)) = queue.pop_front() {
+            source = node;
+            if labels.own.get(&node).is_some_and(|own| violates(own, half, &bound)) {
+                break;
+            }
+            for flow in labels.incoming[node].clone() {
+                let (from, implicit) = (labels.flows[flow].from, labels.flows[flow].implicit);
+                if !onward.contains_key(&from) && violates(&labels.arriving(flow), half, &bound) {
+                    onward.insert(from, Some((node, implicit)));
+                    queue.push_back((from, bound_before(labels, flow, half, &bound)));
+                }
+            }
+        }
+        let steps = std::iter::successors(Some((source, false)), |(node, _)| onward[node]).collect();
+        Self { half, steps }
+    }
+
+    /// Whether the source only picks among values, by a condition that the author wrote.
+    pub fn is_implicit(&self, program: &Program) -> bool {
+        self.decision(program).is_some()
+    }
+
+    fn decision(&self, program: &Program) -> Option<Var> {
+        let variable = |node: Node| program.variables.get(node);
+        let authored = |node| variable(node).is_some_and(|found| program[found.site].span.is_authored());
+        let step = self.steps.windows(2).find(|pair| pair[1].1 && authored(pair[1].0) && authored(pair[0].0))?;
+        Some(Var(step[0].0 as u32))
+    }
+
+    /// What to call the source.
+    pub fn source(&self, program: &Program) -> String {
+        let first = self.steps.first().and_then(|&(node, _)| name(program, node));
+        first.map_or("a value".into(), |name| format!("`{name}`"))
+    }
+
+    /// Marks where the chain starts and where it turns implicit, and lists the names along it.
+    pub fn explain(&self, mut error: Diagnostic, program: &Program, labels: &Labels) -> Diagnostic {
+        let (words, source) = (Words::new(program, labels), self.steps[0].0);
+        if let Some(variable) = program.variables.get(source) {
+            let (subject, label) = (self.source(program), &labels.solution[source]);
+            let text = match self.half {
+                Half::Read => match words.who(labels, &label.readers, "and").as_str() {
+                    "nobody" => format!("nobody may read {subject}"),
+                    readers => format!("only {readers} may read {subject}"),
+                },
+                Half::Trust => format!("{} can choose {subject}", words.who(labels, &label.corrupters, "or")),
+            };
+            error = error.related(program.authored(variable.site), text);
+        }
+        if let Some(condition) = self.decision(program) {
+            let span = program.authored(program[condition].site);
+            if error.related.iter().chain([&error.primary]).all(|mark| mark.span != span) {
+                error = error.related(span, "it decides this choice");
+            }
+        }
+        match self.names(program).as_slice() {
+            [] | [_] => error,
+            names => error.note(format!("it flows {}", names.join(" -> "))),
+        }
+    }
+
+    fn names(&self, program: &Program) -> Vec<String> {
+        let mut names: Vec<String> = Vec::new();
+        for &(node, _) in &self.steps {
+            let call = program.variables.get(node).filter(|_| name(program, node).is_some());
+            let within = call.is_some_and(|variable| program[variable.site].caller.is_some());
+            let shown = name(program, node).map(|name| format!("`{name}`{}", if within { " (in a call)" } else { "" }));
+            names.extend(shown.filter(|shown| names.last() != Some(shown)));
+        }
+        if names.len() > MAX_NAMES {
+            names.splice(MAX_NAMES / 2..names.len() - MAX_NAMES / 2, ["...".to_owned()]);
+        }
+        names
+    }
+}
+
+fn name(program: &Program, node: Node) -> Option<&str> {
+    match program.variables.get(node) {
+        Some(variable) => variable.name.as_deref(),
+        None => program.state.get(node - program.variables.len()).map(|state| state.name.as_str()),
+    }
+}
+
+/// The same bound, in the names that hold where a flow starts.
+fn bound_before(labels: &mut Labels, flow: usize, half: Half, bound: &Formula) -> Formula {
+    let Change::Cross(crossing) = labels.flows[flow].change else { return bound.clone() };
+    let Label { readers, corrupters } = labels.solution[labels.flows[flow].from].clone();
+    let named = readers.principals().chain(corrupters.principals());
+    let before: BTreeMap<Principal, Principal> =
+        named.filter_map(|party| Some((labels.parties.cross(party, crossing)?, party))).collect();
+    bound.substitute(|party| match (before.get(&party), half) {
+        (Some(&earlier), _) => Formula::party(earlier),
+        (None, _) if crossing != Crossing::Persist && labels.parties.is_fixed(party) => Formula::party(party),
+        (None, Half::Read) => party.role.map_or_else(Formula::anyone, Formula::any),
+        (None, Half::Trust) => Formula::no_one(),
+    })
+}

@@ -1,0 +1,60 @@
+//! Label inference and checking. `docs/labels.md` states the rules for authors.
+//!
+//! Every variable gets the tightest label that what flows into it allows. [`flows`] draws the graph of flows
+//! and solves it, [`rules`] checks the solution wherever the program demands something of it, and [`blame`]
+//! walks the graph backwards to say why a demand fails.
+
+mod blame;
+mod flows;
+pub mod formula;
+mod parties;
+mod rules;
+mod words;
+mod written;
+
+pub use flows::Labels;
+pub use words::Words;
+
+use bulkhead_language::{Diagnostic, ir::Program};
+use formula::Formula;
+
+/// Who may read a value, and who may have corrupted it.
+///
+/// Authors write who must be able to *trust* a value. That is the dual: if each of two parties trusts it, only
+/// both together may corrupt it.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Label {
+    pub readers: Formula,
+    pub corrupters: Formula,
+}
+
+impl Label {
+    pub fn is_public(&self) -> bool {
+        self.readers.is_anyone()
+    }
+
+    pub fn flows_to(&self, other: &Self) -> bool {
+        other.readers.implies(&self.readers) && self.corrupters.implies(&other.corrupters)
+    }
+
+    /// Whether something that these coalitions can read and corrupt may hold a value labelled `demand`.
+    pub fn covers(&self, demand: &Self) -> bool {
+        self.readers.implies(&demand.readers) && self.corrupters.implies(&demand.corrupters)
+    }
+
+    /// The label of something computed from both. If that is too long to keep, a stricter one.
+    fn join(&self, other: &Self) -> Self {
+        let (readers, corrupters) = (self.readers.and(&other.readers), self.corrupters.or(&other.corrupters));
+        Self {
+            readers: if readers.is_too_large() { readers.without_bidders() } else { readers },
+            corrupters: if corrupters.is_too_large() { Formula::anyone() } else { corrupters },
+        }
+    }
+}
+
+/// Infers every label, and reports every way in which the program leaks or can be cheated.
+pub fn check(program: &Program) -> Result<Labels, Vec<Diagnostic>> {
+    let mut labels = Labels::infer(program);
+    let errors = rules::check(program, &mut labels);
+    if errors.is_empty() { Ok(labels) } else { Err(errors) }
+}

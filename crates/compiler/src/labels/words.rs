@@ -1,0 +1,135 @@
+//! Labels and coalitions in words, and in the syntax of the source.
+
+use super::{
+    Label, Labels,
+    formula::{Coalition, Formula, Member, Principal},
+    parties::Meaning,
+};
+use bulkhead_language::ir::{Op, Program, Var};
+use bulkhead_primitives::Party;
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Speaks of one program's labels.
+pub struct Words<'a> {
+    program: &'a Program,
+    /// What the source calls each thing that a principal may stand for.
+    names: BTreeMap<Meaning, &'a str>,
+    senders: BTreeSet<Var>,
+}
+
+impl<'a> Words<'a> {
+    pub fn new(program: &'a Program, labels: &Labels) -> Self {
+        let mut words = Self { program, names: BTreeMap::new(), senders: BTreeSet::new() };
+        for (index, variable) in program.variables.iter().enumerate() {
+            if let Some(name) = &variable.name {
+                words.names.entry(labels.parties.origin(labels.parties.name(Var(index as u32)))).or_insert(name);
+            }
+        }
+        program.visit(|statement| {
+            if let Op::Input { .. } = statement.op {
+                words.senders.insert(statement.results[0]);
+            }
+        });
+        words
+    }
+
+    /// `{read: shipper | winner, trust: all}`. `all of Carrier` is the whole family, and only together.
+    pub fn label(&self, labels: &Labels, label: &Label) -> String {
+        let (read, trust) = (self.read_clause(labels, &label.readers), self.trust_clause(labels, &label.corrupters));
+        format!("{{read: {read}, trust: {trust}}}")
+    }
+
+    pub fn read_clause(&self, labels: &Labels, readers: &Formula) -> String {
+        if readers.is_anyone() {
+            return "all".into();
+        }
+        let terms = self.unconceded(readers).map(|coalition| {
+            let members = coalition.members.iter().map(|member| match *member {
+                Member::This(party) => self.party(labels, party),
+                Member::Any(role) => self.role(role).into(),
+                Member::Every(role) => format!("all of {}", self.role(role)),
+            });
+            let operators = (coalition.operators > 0).then(|| format!("{} operators", coalition.operators));
+            distinct(members.chain(operators)).join(" & ")
+        });
+        or_else(distinct(terms).join(" | "), "nobody")
+    }
+
+    pub fn trust_clause(&self, labels: &Labels, corrupters: &Formula) -> String {
+        if corrupters.is_anyone() {
+            return "nobody".into();
+        }
+        let several = self.unconceded(corrupters).count() > 1;
+        let terms = self.unconceded(corrupters).map(|coalition| {
+            let members = coalition.members.iter().map(|member| match *member {
+                Member::This(party) => self.party(labels, party),
+                Member::Any(role) => format!("all of {}", self.role(role)),
+                Member::Every(role) => self.role(role).into(),
+            });
+            let trusting = self.program.interface.committee.size() + 1 - usize::from(coalition.operators);
+            let operators = (coalition.operators > 0).then(|| format!("{trusting} operators"));
+            match &distinct(members.chain(operators))[..] {
+                parts @ [_, _, ..] if several => format!("({})", parts.join(" | ")),
+                parts => parts.join(" | "),
+            }
+        });
+        or_else(distinct(terms).join(" & "), "all")
+    }
+
+    /// "`shipper` or any Carrier". Too many operators are left out, as they are from labels.
+    pub fn who(&self, labels: &Labels, formula: &Formula, conjunction: &str) -> String {
+        let each = distinct(self.unconceded(formula).map(|coalition| self.coalition(labels, coalition)));
+        or_else(each.join(&format!(" {conjunction} ")), "nobody")
+    }
+
+    pub fn coalition(&self, labels: &Labels, coalition: &Coalition) -> String {
+        let members = coalition.members.iter().map(|member| match *member {
+            Member::This(party) => match self.party(labels, party).as_str() {
+                "sender" => "the bid's sender".into(),
+                UNNAMED => UNNAMED.into(),
+                name => format!("`{name}`"),
+            },
+            Member::Any(role) => format!("any {}", self.role(role)),
+            Member::Every(role) => format!("every {} together", self.role(role)),
+        });
+        let operators = match coalition.operators {
+            0 => None,
+            1 => Some("any one operator".into()),
+            count => Some(format!("any {count} operators")),
+        };
+        or_else(distinct(members.chain(operators)).join(" together with "), "anyone")
+    }
+
+    fn unconceded<'f>(&self, formula: &'f Formula) -> impl Iterator<Item = &'f Coalition> + use<'f> {
+        let tolerated = self.program.interface.committee.faults();
+        formula.coalitions().iter().filter(move |coalition| usize::from(coalition.operators) <= tolerated)
+    }
+
+    fn role(&self, role: u8) -> &str {
+        &self.program.interface.roles[usize::from(role)].name
+    }
+
+    fn party(&self, labels: &Labels, party: Principal) -> String {
+        let meaning = labels.parties.origin(labels.parties.party_of(party));
+        match (meaning, self.names.get(&meaning)) {
+            (Meaning::Variable(var), _) if self.senders.contains(&var) => "sender".into(),
+            (Meaning::Constant(word), _) => match self.program.interface.roles.get(word as u8 as usize) {
+                Some(role) if !role.family => role.name.clone(),
+                _ => self.program.interface.party_name(Party::from_word(word)),
+            },
+            (_, Some(name)) => (*name).into(),
+            (_, None) => UNNAMED.into(),
+        }
+    }
+}
+
+const UNNAMED: &str = "the row's party";
+
+fn distinct(all: impl Iterator<Item = String>) -> Vec<String> {
+    let mut seen = BTreeSet::new();
+    all.filter(|text| seen.insert(text.clone())).collect()
+}
+
+fn or_else(text: String, if_empty: &str) -> String {
+    if text.is_empty() { if_empty.into() } else { text }
+}

@@ -1,0 +1,76 @@
+//! From the choreography to each party's own program: keep the steps of one place, in their order.
+
+use crate::{
+    Compiled, Options,
+    choreography::{Action, Choreography, Place, Step, givers_name},
+    rewrite,
+};
+use bulkhead_language::ir::{Block, Printer, Program, Var};
+use std::fmt;
+
+pub fn project(choreography: &Choreography, options: Options) -> Compiled {
+    let interface = &choreography.program.interface;
+    let empty = || Block { parameters: Vec::new(), statements: Vec::new(), yields: Vec::new() };
+    let mut givers = vec![empty(); interface.inputs.len()];
+    let mut recipients = vec![empty(); interface.outputs.len()];
+    let mut stages = Vec::new();
+    for steps in &choreography.stages {
+        let mut committee = empty();
+        for Step { at, action } in steps {
+            let own = match *at {
+                Place::Giver(input) => &mut givers[input],
+                Place::Committee => &mut committee,
+                Place::Recipient(output) => &mut recipients[output],
+            };
+            match action {
+                Action::Take(vars) => own.parameters.clone_from(vars),
+                Action::Run(statement) => own.statements.push(statement.clone()),
+                Action::Give(vars) => own.yields.clone_from(vars),
+                // The runtime starts a stage only once it is sealed.
+                Action::Seal => {}
+            }
+        }
+        stages.push(committee.statements);
+    }
+    let program = Program { stages, ..choreography.program.clone() };
+    Compiled {
+        version: Compiled::VERSION,
+        options,
+        mechanisms: choreography.mechanisms.clone(),
+        state: choreography.state.iter().map(|lasting| lasting.mechanism).collect(),
+        carried: rewrite::carried(&program),
+        program,
+        givers,
+        recipients,
+    }
+}
+
+/// Each role's program in turn.
+impl fmt::Display for Compiled {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let remark = |var| format!(" @{}", self.mechanism(var));
+        let (printer, interface) = (Printer { program: &self.program, remark: &remark }, self.interface());
+        let list = |vars: &[Var]| vars.iter().map(|&var| printer.var(var)).collect::<Vec<_>>().join(", ");
+        let block = |f: &mut fmt::Formatter, block: &Block, take: &str, give: &str| {
+            writeln!(f, "    {take} {}", list(&block.parameters))?;
+            block.statements.iter().try_for_each(|statement| f.write_str(&printer.statement(statement, 1)))?;
+            writeln!(f, "    {give} {}", list(&block.yields))
+        };
+        writeln!(f, "program {}, version {}, hash {}", interface.name, self.version, self.hash())?;
+        for (input, giver) in self.givers.iter().enumerate() {
+            writeln!(f, "\nrole {}, giving {}", givers_name(interface, input), interface.inputs[input].name)?;
+            block(f, giver, "take", "send")?;
+        }
+        for (name, statements) in interface.stages.iter().zip(&self.program.stages) {
+            writeln!(f, "\nrole operator, once stage {name} is sealed")?;
+            for statement in statements {
+                f.write_str(&printer.statement(statement, 1).replace(" to {}", "").replace(" {}\n", "\n"))?;
+            }
+        }
+        for (output, recipient) in interface.outputs.iter().zip(&self.recipients) {
+            writeln!(f, "\nrole {}, getting {}", if output.public { "anyone" } else { "recipient" }, output.name)?;
+            block(f, recipient, "receive", "learn")?;
+        }
+        Ok(())
+    }
+}

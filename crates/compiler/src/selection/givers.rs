@@ -1,0 +1,376 @@
+//! The first cut: between what a bidder computes from one bid, and what the committee does with it.
+//!
+//! [`Survey`] finds the statements that a giver *could* run: the pure ones that read only one bid of its own and
+//! what everyone knows beforehand. The cut then picks the values that are sent. A cheater can send any bits for
+//! them, so it may pick only values whose label lets their giver corrupt them. Whatever follows an `endorse`
+//! therefore stays with the committee.
+
+use super::{Draft, End, cut::Cut, sizes::Sizes};
+use crate::{
+    Mechanism,
+    choreography::Demand,
+    labels::{Label, Labels, formula::Formula},
+    mechanisms::Cost,
+    rewrite,
+};
+use bulkhead_language::{
+    Diagnostic,
+    ir::{Block, Clause, Op, Statement, Var},
+};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Who could compute a variable alone.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Reach {
+    Everyone,
+    /// The giver of one bid: of a single input, or of the row that the body with this first row is running on.
+    Giver { input: usize, body: Option<Var> },
+}
+
+/// A statement that some giver could run, or a column of a bid as it is given.
+struct Piece {
+    input: Option<usize>,
+    body: Option<Var>,
+    statement: Option<Statement>,
+    results: Vec<Var>,
+    /// The results of earlier pieces that it reads.
+    reads: Vec<Var>,
+}
+
+#[derive(Default)]
+struct Survey {
+    pieces: Vec<Piece>,
+    piece_of: BTreeMap<Var, usize>,
+    reach: BTreeMap<Var, Reach>,
+    /// Lists with a row for each bid of this input, each of which its giver could compute.
+    per_bid: BTreeMap<Var, usize>,
+    /// The piece's result of which a variable is a row, or the list.
+    sources: BTreeMap<Var, Var>,
+    /// The results of each `Input`.
+    inputs: BTreeMap<usize, Vec<Var>>,
+    /// What statements that must stay with the committee read.
+    needed: BTreeSet<Var>,
+    /// What is certain to be released to everyone, for every bid, in the stage that takes it.
+    released: BTreeSet<Var>,
+}
+
+/// Moves statements out of the committee's program into one for the givers of each input.
+pub fn split(draft: &mut Draft, labels: &mut Labels) -> Result<Vec<Block>, Vec<Diagnostic>> {
+    let mut survey = Survey::default();
+    for (stage, statements) in draft.program.stages.iter().enumerate() {
+        for statement in statements {
+            survey.statement(draft, statement);
+            survey.note_releases(draft, statement, stage);
+        }
+    }
+    let carriers = survey.carriers(draft, labels)?;
+    let sent = survey.cut(draft, &carriers);
+    let mut programs = Vec::new();
+    let mut rewiring = Rewiring::default();
+    for input in 0..draft.program.interface.inputs.len() {
+        let own: Vec<Var> = sent.iter().copied().filter(|var| survey.piece(*var).input == Some(input)).collect();
+        programs.push(survey.program(draft, input, &own));
+        own.iter().for_each(|&var| rewiring.send(draft, &survey, input, var, &carriers[&var]));
+    }
+    rewiring.apply(draft, &survey);
+    Ok(programs)
+}
+
+/// How a value would travel from its giver.
+struct Carrier {
+    mechanism: Mechanism,
+    cost: Cost,
+    demand: Demand,
+}
+
+impl Survey {
+    fn source(&self, var: Var) -> Var {
+        self.sources.get(&var).copied().unwrap_or(var)
+    }
+
+    fn piece(&self, var: Var) -> &Piece {
+        &self.pieces[self.piece_of[&var]]
+    }
+
+    /// The sender and the slot reach the committee anyway.
+    fn is_header(&self, var: Var) -> bool {
+        self.piece(var).input.is_some_and(|input| self.inputs[&input][..2].contains(&var))
+    }
+
+    fn add(&mut self, piece: Piece) {
+        self.piece_of.extend(piece.results.iter().map(|&result| (result, self.pieces.len())));
+        self.pieces.push(piece);
+    }
+
+    fn need(&mut self, vars: impl IntoIterator<Item = Var>) {
+        let sources: Vec<Var> = vars.into_iter().map(|var| self.source(var)).collect();
+        self.needed.extend(sources.into_iter().filter(|source| self.piece_of.contains_key(source)));
+    }
+
+    fn statement(&mut self, draft: &Draft, statement: &Statement) {
+        let Statement { results, op, .. } = statement;
+        if let Op::Input { input, .. } = *op {
+            return self.input(draft, input, results);
+        }
+        let reads = rewrite::reads(statement);
+        if let Some(reach) = self.common_reach(&reads).filter(|_| rewrite::is_pure(statement)) {
+            let (input, body) = match reach {
+                Reach::Everyone => (None, None),
+                Reach::Giver { input, body } => (Some(input), body),
+            };
+            let reads = reads.into_iter().map(|var| self.source(var)).collect();
+            self.reach.extend(results.iter().map(|&result| (result, reach)));
+            return self.add(Piece { input, body, statement: Some(statement.clone()), results: results.clone(), reads });
+        }
+        match op {
+            Op::Length(list) if self.per_bid.contains_key(list) => {}
+            Op::Map { .. } => {}
+            Op::Loop { initial, .. } => self.need(initial.clone()),
+            _ => self.need(op.operands()),
+        }
+        if let Some(body) = op.body() {
+            self.body(draft, statement, body);
+        }
+    }
+
+    fn input(&mut self, draft: &Draft, input: usize, results: &[Var]) {
+        self.inputs.insert(input, results.to_vec());
+        let single = draft.program[results[0]].ty.depth == 0;
+        for (place, &column) in results.iter().enumerate() {
+            // A giver that computes anything has given. It cannot speak for the case that it has not.
+            if single && place == 1 {
+                continue;
+            } else if single {
+                self.reach.insert(column, Reach::Giver { input, body: None });
+            } else {
+                self.per_bid.insert(column, input);
+            }
+            self.add(Piece { input: Some(input), body: None, statement: None, results: vec![column], reads: Vec::new() });
+        }
+    }
+
+    fn common_reach(&self, reads: &[Var]) -> Option<Reach> {
+        reads.iter().try_fold(Reach::Everyone, |so_far, var| match (so_far, *self.reach.get(var)?) {
+            (Reach::Everyone, reach) | (reach, Reach::Everyone) => Some(reach),
+            (one, other) => (one == other).then_some(one),
+        })
+    }
+
+    fn body(&mut self, draft: &Draft, statement: &Statement, body: &Block) {
+        let first = rewrite::rows(&statement.op).next().map(|(_, row)| row);
+        for (list, row) in rewrite::rows(&statement.op) {
+            match self.per_bid.get(&list) {
+                Some(&input) => {
+                    self.reach.insert(row, Reach::Giver { input, body: first });
+                    self.sources.insert(row, self.source(list));
+                }
+                None => self.need([list]),
+            }
+        }
+        body.statements.iter().for_each(|inner| self.statement(draft, inner));
+        for (&yielded, &result) in body.yields.iter().zip(&statement.results) {
+            let collects = matches!(statement.op, Op::Map { .. }) && draft.program[yielded].ty.depth == 0;
+            match self.reach.get(&yielded) {
+                Some(&Reach::Giver { input, body }) if collects && body == first => {
+                    self.per_bid.insert(result, input);
+                    self.sources.insert(result, self.source(yielded));
+                }
+                _ => self.need([yielded]),
+            }
+        }
+    }
+
+    fn note_releases(&mut self, draft: &Draft, top: &Statement, stage: usize) {
+        let (statements, scope) = match &top.op {
+            Op::Map { body, .. } => (&body.statements[..], Some(body.parameters[0])),
+            _ => (std::slice::from_ref(top), None),
+        };
+        for Statement { results, op, .. } in statements {
+            if let Op::Declassify { value, when, .. } = *op
+                && let Some(&Reach::Giver { input, body }) = self.reach.get(&value)
+                && body == scope
+                && usize::from(draft.program.interface.inputs[input].stage) == stage
+                && when.is_none_or(|when| when == self.inputs[&input][1])
+                && draft.demand(results[0]).label.is_public()
+            {
+                self.released.insert(self.source(value));
+            }
+        }
+    }
+
+    /// The cheapest way to send each value that may be sent. It is an error if the committee needs something
+    /// that can neither be sent nor be computed from what can.
+    fn carriers(&self, draft: &Draft, labels: &mut Labels) -> Result<BTreeMap<Var, Carrier>, Vec<Diagnostic>> {
+        let mut carriers = BTreeMap::new();
+        let mut hardening: BTreeMap<Var, Clause> = BTreeMap::new();
+        // For a value that cannot reach the committee, the column that is to blame.
+        let mut stuck: BTreeMap<Var, Var> = BTreeMap::new();
+        for piece in &self.pieces {
+            let Some(input) = piece.input else { continue };
+            let senders = self.inputs[&input][0];
+            let giver = match piece.body {
+                Some(row) => labels.row_party(senders, row),
+                None => labels.party(senders, None),
+            };
+            for &var in piece.results.iter().filter(|&&var| !self.is_header(var)) {
+                let inherited = piece.reads.iter().filter_map(|read| hardening.get(read));
+                let clause = inherited.chain(labels.hardening(var)).max_by_key(|clause| clause.despite).cloned();
+                let demand = demand(&draft.demand(var).label, &giver, clause.as_ref());
+                hardening.extend(clause.map(|clause| (var, clause)));
+                if let Some(carrier) = self.carrier(draft, var, demand) {
+                    carriers.insert(var, carrier);
+                } else if piece.statement.is_none() {
+                    stuck.insert(var, var);
+                } else if let Some(&column) = piece.reads.iter().find_map(|read| stuck.get(read)) {
+                    stuck.insert(var, column);
+                }
+            }
+        }
+        let columns = self.needed.iter().filter_map(|var| stuck.get(var));
+        let mut errors: Vec<_> = columns.map(|&column| unsendable(draft, column, hardening.get(&column))).collect();
+        errors.dedup_by_key(|error| error.primary.span);
+        if errors.is_empty() { Ok(carriers) } else { Err(errors) }
+    }
+
+    fn carrier(&self, draft: &Draft, var: Var, demand: Demand) -> Option<Carrier> {
+        let computed = self.piece(var).statement.is_some();
+        // The committee computes public values for next to nothing, and then nobody has to be trusted.
+        if computed && (draft.program[var].ty.depth > 0 || !draft.is_secret(var)) {
+            return None;
+        }
+        let bits = u64::from(draft.program[var].ty.scalar.bits());
+        let offers = Mechanism::ALL.into_iter().filter_map(|mechanism| {
+            let allowed = draft.may_hold(Mechanism::Local, &demand)
+                && draft.may_hold(mechanism, &demand)
+                && (!mechanism.scheme().always_opens() || self.released.contains(&var));
+            Some((mechanism.scheme().enter(bits).filter(|_| allowed)?, mechanism))
+        });
+        let (cost, mechanism) = offers.min()?;
+        Some(Carrier { mechanism, cost, demand })
+    }
+
+    /// The values to send. The near side is the giver's.
+    fn cut(&self, draft: &Draft, carriers: &BTreeMap<Var, Carrier>) -> Vec<Var> {
+        let sizes = Sizes::of(&draft.program);
+        let is_bid = |var: &Var| self.piece(*var).input.is_some() && !self.is_header(*var);
+        let mut cut = Cut::new();
+        for (place, piece) in self.pieces.iter().enumerate().filter(|(_, piece)| is_bid(&piece.results[0])) {
+            let bids = piece.input.map(|input| self.inputs[&input][0]).filter(|list| self.per_bid.contains_key(list));
+            let bids = bids.map_or(1, |senders| sizes.rows(senders));
+            let computing = piece.statement.as_ref().map(|statement| draft.committee_cost(statement, &sizes));
+            cut.cost_if_far(End::Made(place), computing);
+            for &read in piece.reads.iter().filter(|read| is_bid(read)) {
+                cut.cost_if_split(End::Used(read), End::Made(place), None);
+            }
+            for &var in &piece.results {
+                // A naive bidder computes only what there is no other way to send.
+                let shunned = draft.options.naive && piece.statement.is_some();
+                let sending = carriers.get(&var).map(|carrier| if shunned { Cost::MAX } else { carrier.cost * bids });
+                cut.cost_if_split(End::Made(place), End::Used(var), sending);
+            }
+        }
+        self.needed.iter().filter(|var| is_bid(var)).for_each(|&var| cut.cost_if_near(End::Used(var), None));
+        let near = cut.near_side();
+        let is_sent = |var: &Var| near.contains(&End::Made(self.piece_of[var])) && !near.contains(&End::Used(*var));
+        carriers.keys().copied().filter(is_sent).collect()
+    }
+
+    /// The program that computes `sent` from one bid.
+    fn program(&self, draft: &mut Draft, input: usize, sent: &[Var]) -> Block {
+        let mut places = BTreeSet::new();
+        let mut wanted = sent.to_vec();
+        while let Some(var) = wanted.pop() {
+            if places.insert(self.piece_of[&var]) {
+                wanted.extend(&self.piece(var).reads);
+            }
+        }
+        let statements: Vec<_> = places.iter().filter_map(|&place| self.pieces[place].statement.clone()).collect();
+        statements.iter().for_each(|top| top.visit(&mut |inner| draft.fates.local.extend(&inner.results)));
+        let columns: Vec<_> = self.inputs[&input].iter().map(|&column| (column, 0)).collect();
+        draft.fates.local.extend(&self.inputs[&input][2..]);
+        draft.local_copy(&columns, statements, sent, |var| self.source(var))
+    }
+}
+
+/// What it takes to carry a value from its giver, who knows it whatever the label says.
+fn demand(label: &Label, giver: &Formula, hardening: Option<&Clause>) -> Demand {
+    let mut corrupters = label.corrupters.clone();
+    if let Some(count) = hardening.and_then(|clause| clause.despite) {
+        let bidders = corrupters.coalitions().iter().filter(|coalition| coalition.operators == 0);
+        corrupters = Formula::of(bidders.cloned().collect()).or(&Formula::operators(count.saturating_add(1)));
+    }
+    Demand { label: Label { readers: label.readers.or(giver), corrupters }, party: giver.clone() }
+}
+
+fn unsendable(draft: &Draft, column: Var, hardening: Option<&Clause>) -> Diagnostic {
+    let (program, enough) = (&draft.program, draft.program.interface.committee.witnesses());
+    let name = program[column].name.as_ref().map_or("this input".into(), |name| format!("`{name}`"));
+    let message = format!("no mechanism is strong enough for {name}");
+    match hardening.filter(|_| draft.may_hold(Mechanism::Shared, draft.demand(column))) {
+        Some(clause) => Diagnostic::new("no-mechanism", clause.span, message)
+            .here(format!("{enough} operators could alter it in shares"))
+            .note("only a commitment is stronger, and nothing can be computed on a commitment until it is opened")
+            .help("`declassify` it to {read: all} for every bid, in this stage and before any abort; or drop `despite`"),
+        None => Diagnostic::new("no-mechanism", program.authored(program[column].site), message)
+            .here(format!("however it reaches the committee, {enough} operators could read it"))
+            .help("drop `despite` from `read`"),
+    }
+}
+
+/// The changes to the committee's program that make it take what is sent in place of computing it.
+#[derive(Default)]
+struct Rewiring {
+    /// For each input, its new columns.
+    columns: BTreeMap<usize, Vec<Var>>,
+    /// For the body with this first row, more lists and their rows.
+    rows: BTreeMap<Var, Vec<(Var, Var)>>,
+}
+
+impl Rewiring {
+    fn send(&mut self, draft: &mut Draft, survey: &Survey, input: usize, var: Var, carrier: &Carrier) {
+        let piece = survey.piece(var);
+        let column = match piece.statement {
+            None => var,
+            Some(_) => draft.fresh(var, u8::from(piece.body.is_some()), carrier.mechanism),
+        };
+        draft.mechanisms[column.index()] = carrier.mechanism;
+        draft.demands[column.index()] = carrier.demand.clone();
+        self.columns.entry(input).or_default().push(column);
+        if let Some(body) = piece.body {
+            let row = draft.fresh(var, 0, carrier.mechanism);
+            self.rows.entry(body).or_default().push((column, row));
+            draft.fates.aliases.insert(var, row);
+        } else if column != var {
+            draft.fates.aliases.insert(var, column);
+        }
+    }
+
+    /// Where only the number of bids matters, the senders stand in for columns that may no longer be sent.
+    fn apply(mut self, draft: &mut Draft, survey: &Survey) {
+        let senders_like = |list: &Var| survey.per_bid.get(list).map(|input| survey.inputs[input][0]);
+        let mut stages = std::mem::take(&mut draft.program.stages);
+        let mut change = |Statement { results, op, .. }: &mut Statement| {
+            let first = rewrite::rows(op).next();
+            if let Some((list, row)) = first {
+                for (column, its_row) in self.rows.remove(&row).unwrap_or_default() {
+                    rewrite::add_rows(op, column, its_row);
+                }
+                let first_list = rewrite::rows(op).next().map_or(list, |(first, _)| first);
+                if let Some(senders) = senders_like(&list).filter(|_| first_list == list) {
+                    rewrite::add_rows(op, senders, draft.fresh(senders, 0, Mechanism::Signed));
+                }
+            }
+            match op {
+                Op::Length(list) => *list = senders_like(list).unwrap_or(*list),
+                Op::Input { input, .. } => {
+                    results.truncate(2);
+                    results.iter().for_each(|header| draft.mechanisms[header.index()] = Mechanism::Signed);
+                    results.extend(self.columns.remove(input).unwrap_or_default());
+                }
+                _ => {}
+            }
+        };
+        stages.iter_mut().for_each(|stage| rewrite::for_each(stage, &mut change));
+        draft.program.stages = stages;
+    }
+}

@@ -1,0 +1,165 @@
+//! Picks a mechanism for every variable, by three minimum cuts.
+//!
+//! 1. [`givers`]: what each bidder computes before it sends a bid, and how each thing that it sends travels.
+//! 2. [`recipients`]: what each bidder computes after it gets a private result.
+//! 3. [`sharing`]: which of the rest the committee computes in the clear, and which in shares.
+//!
+//! Labels say which cuts are allowed and costs say which is best. Nothing here is trusted to be right: the
+//! outcome is a choreography, which the validator checks afresh.
+
+mod cut;
+mod givers;
+mod recipients;
+mod sharing;
+mod sizes;
+
+use crate::{
+    Mechanism, Options,
+    choreography::{Choreography, Demand},
+    labels::{Label, Labels, formula::Formula},
+    mechanisms::{Cost, Work},
+    rewrite::{self, Aliases},
+};
+use bulkhead_language::{
+    Diagnostic,
+    ir::{Block, Program, SiteId, Statement, Type, Var, Variable},
+};
+use sizes::Sizes;
+use std::collections::{BTreeMap, BTreeSet};
+
+/// What became of the source's variables.
+#[derive(Debug)]
+pub struct Fates {
+    /// The variable that stands for each in the committee's program.
+    pub aliases: Aliases,
+    /// Those that only a giver or a recipient computes.
+    pub local: BTreeSet<Var>,
+}
+
+/// A program on its way to being split. Its stages are what is left to the committee.
+struct Draft {
+    options: Options,
+    program: Program,
+    demands: Vec<Demand>,
+    mechanisms: Vec<Mechanism>,
+    fates: Fates,
+}
+
+pub fn select(
+    source: &Program,
+    labels: &mut Labels,
+    options: Options,
+) -> Result<(Choreography, Fates), Vec<Diagnostic>> {
+    let demand = |index| Demand { label: labels.of(Var(index)).clone(), party: Formula::no_one() };
+    let mut draft = Draft {
+        options,
+        program: source.clone(),
+        demands: (0..source.variables.len() as u32).map(demand).collect(),
+        mechanisms: vec![Mechanism::Replicated; source.variables.len()],
+        fates: Fates { aliases: Aliases::default(), local: BTreeSet::new() },
+    };
+    draft.simplify();
+    let givers = givers::split(&mut draft, labels)?;
+    draft.simplify();
+    let recipients = recipients::split(&mut draft, labels);
+    draft.simplify();
+    let state = sharing::choose(&mut draft, labels)?;
+    let Draft { program, demands, mechanisms, fates, .. } = draft;
+    Ok((Choreography::weave(program, demands, mechanisms, state, givers, recipients), fates))
+}
+
+impl Draft {
+    fn simplify(&mut self) {
+        rewrite::simplify(&mut self.program, &mut self.fates.aliases);
+    }
+
+    fn demand(&self, var: Var) -> &Demand {
+        &self.demands[var.index()]
+    }
+
+    fn may_hold(&self, mechanism: Mechanism, demand: &Demand) -> bool {
+        mechanism.may_hold(&demand.label, self.program.interface.committee, &demand.party)
+    }
+
+    fn is_secret(&self, var: Var) -> bool {
+        !self.may_hold(Mechanism::Replicated, self.demand(var))
+    }
+
+    /// What a mechanism pays in one auction for a statement, without its body.
+    fn cost(&self, mechanism: Mechanism, statement: &Statement, sizes: &Sizes) -> Cost {
+        let is_secret = |var| self.is_secret(var);
+        let rows = statement.op.operands().first().map_or(1, |&list| sizes.rows(list));
+        let once = mechanism.scheme().compute(Work { program: &self.program, statement, rows, is_secret: &is_secret });
+        let times = statement.results.first().map_or(1, |&result| sizes.times(result));
+        once.unwrap_or(Cost::MAX).saturating_mul(times)
+    }
+
+    /// What the committee pays for a statement and its body, if it shares only what it must.
+    fn committee_cost(&self, statement: &Statement, sizes: &Sizes) -> Cost {
+        let mut total: Cost = 0;
+        statement.visit(&mut |inner| {
+            let secret = inner.results.iter().any(|&result| self.is_secret(result));
+            let mechanism = if secret { Mechanism::Shared } else { Mechanism::Replicated };
+            total = total.saturating_add(self.cost(mechanism, inner, sizes));
+        });
+        total
+    }
+
+    /// A new variable with another's name, scalar and label.
+    fn fresh(&mut self, like: Var, depth: u8, mechanism: Mechanism) -> Var {
+        let Variable { ty, name, site, .. } = &self.program[like];
+        let variable = Variable { ty: Type { depth, ..*ty }, name: name.clone(), site: *site, mentions: Vec::new() };
+        self.declare(variable, self.demand(like).clone(), mechanism)
+    }
+
+    /// A new variable that holds nothing.
+    fn unused(&mut self, ty: Type) -> Var {
+        let label = Label { readers: Formula::anyone(), corrupters: Formula::anyone() };
+        let variable = Variable { ty, name: None, site: SiteId(0), mentions: Vec::new() };
+        self.declare(variable, Demand { label, party: Formula::no_one() }, Mechanism::Local)
+    }
+
+    fn declare(&mut self, variable: Variable, demand: Demand, mechanism: Mechanism) -> Var {
+        self.program.variables.push(variable);
+        self.demands.push(demand);
+        self.mechanisms.push(mechanism);
+        Var(self.demands.len() as u32 - 1)
+    }
+
+    /// A bidder's own copy of some statements, from `parameters` to `yields`. `source` says which variable of
+    /// the copied ones a variable that they read stands for.
+    fn local_copy(
+        &mut self,
+        parameters: &[(Var, u8)],
+        mut statements: Vec<Statement>,
+        yields: &[Var],
+        source: impl Fn(Var) -> Var,
+    ) -> Block {
+        let mut copies = BTreeMap::new();
+        let mut define = |draft: &mut Self, var: Var, depth: u8| {
+            let copy = draft.fresh(var, depth, Mechanism::Local);
+            copies.insert(var, copy);
+            copy
+        };
+        let parameters = parameters.iter().map(|&(var, depth)| define(self, var, depth)).collect();
+        rewrite::for_each(&mut statements, &mut |Statement { results, op, .. }| {
+            for var in results.iter_mut().chain(op.body_mut().into_iter().flat_map(|body| &mut body.parameters)) {
+                *var = define(self, *var, self.program[*var].ty.depth);
+            }
+        });
+        let copy = |var: Var| copies.get(&source(var)).copied().unwrap_or(var);
+        rewrite::for_each(&mut statements, &mut |Statement { op, .. }| {
+            op.operands_mut().into_iter().for_each(|var| *var = copy(*var));
+            op.body_mut().into_iter().flat_map(|body| &mut body.yields).for_each(|var| *var = copy(*var));
+        });
+        Block { parameters, statements, yields: yields.iter().map(|&var| copy(var)).collect() }
+    }
+}
+
+/// The two nodes of a cut that stand for a value: where it is made, and where it is used.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum End {
+    /// A statement, by its place in some list of them.
+    Made(usize),
+    Used(Var),
+}

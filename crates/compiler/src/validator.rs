@@ -1,0 +1,283 @@
+//! Checks a finished choreography, trusting nothing that selection did. A sceptic need read only this file, the
+//! label checker, and the authority that each mechanism claims.
+//!
+//! - **Places.** A step uses only what its own place has defined, and each variable is defined once.
+//! - **Authority.** Every variable's mechanism covers its label. Whatever a giver sends, it may corrupt;
+//!   whatever a recipient is sent, it may read; whatever is kept in the clear between stages is public.
+//! - **Shares stay shares.** Nothing clear follows from a shared value, except by a `Declassify`.
+//! - **Control is public.** Lengths, recipients and aborts follow from clear, public values.
+//! - **Order.** In each stage the givers are done before the seal, and the committee does nothing before it.
+//! - **Messages match.** Every receive has its send, with the same types, and every send its receive.
+
+use crate::{
+    Mechanism,
+    choreography::{Action, Choreography, Place, Step},
+};
+use bulkhead_language::ir::{Op, Statement, Type, Var};
+use std::collections::{BTreeMap, BTreeSet};
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum Flaw {
+    #[error("{0:?} is used where it is not known, or is defined twice")]
+    Misplaced(Var),
+    #[error("{0:?} is held by a mechanism that its label does not allow")]
+    Authority(Var),
+    #[error("{0:?} is shared, and reaches the clear without being declassified")]
+    Exposed(Var),
+    #[error("{0:?} decides what everyone sees, and is not public")]
+    SecretControl(Var),
+    #[error("{0:?} is sent to a party that may not read it")]
+    Misdelivered(Var),
+    #[error("{0:?} is committed, so it will be opened, but the program does not release it")]
+    NotReleased(Var),
+    #[error("lasting state {0} is kept in the clear, and is not public")]
+    ExposedState(usize),
+    #[error("a step at {0:?} is out of order, or is not one that can be taken there")]
+    Order(Place),
+    #[error("what is sent from or to {0:?} is not what is received")]
+    Unmatched(Place),
+}
+
+type Verdict = Result<(), Flaw>;
+
+fn require(holds: bool, flaw: Flaw) -> Verdict {
+    if holds { Ok(()) } else { Err(flaw) }
+}
+
+pub fn validate(choreography: &Choreography) -> Verdict {
+    let mut validator = Validator {
+        whole: choreography,
+        stage: 0,
+        defined: BTreeSet::new(),
+        visible: BTreeMap::new(),
+        in_flight: BTreeMap::new(),
+        unopened: BTreeMap::new(),
+    };
+    for (state, lasting) in choreography.state.iter().enumerate() {
+        require(lasting.public || lasting.mechanism == Mechanism::Shared, Flaw::ExposedState(state))?;
+    }
+    choreography.stages.iter().try_for_each(|steps| validator.stage(steps))
+}
+
+struct Validator<'a> {
+    whole: &'a Choreography,
+    stage: usize,
+    defined: BTreeSet<Var>,
+    /// Where and in which stage each variable in scope was defined.
+    visible: BTreeMap<Var, (Place, usize)>,
+    /// The types of what a giver has sent, or a recipient has been sent, and nobody has received yet.
+    in_flight: BTreeMap<Place, Vec<Type>>,
+    /// Committed columns that have not been declassified yet, each with its input's second result.
+    unopened: BTreeMap<Var, Var>,
+}
+
+impl Validator<'_> {
+    fn stage(&mut self, steps: &[Step]) -> Verdict {
+        self.outline(steps)?;
+        for &Step { at, ref action } in steps {
+            match action {
+                Action::Seal => {}
+                Action::Run(statement) => {
+                    self.statement(at, statement)?;
+                    self.note_openings(statement);
+                }
+                Action::Take(vars) => {
+                    let sent = self.in_flight.remove(&at);
+                    require(sent.is_none_or(|sent| sent == self.types(vars, 0)), Flaw::Unmatched(at))?;
+                    vars.iter().try_for_each(|&var| self.define(at, var))?;
+                }
+                Action::Give(vars) => self.give(at, vars)?,
+            }
+        }
+        self.in_flight.pop_first().map_or(Ok(()), |(place, _)| Err(Flaw::Unmatched(place)))?;
+        self.unopened.pop_first().map_or(Ok(()), |(column, _)| Err(Flaw::NotReleased(column)))?;
+        self.stage += 1;
+        Ok(())
+    }
+
+    /// Each giver of the stage, the committee and each recipient take one turn, in that order.
+    fn outline(&self, steps: &[Step]) -> Verdict {
+        let interface = &self.whole.program.interface;
+        let now = |stage: u8| usize::from(stage) == self.stage;
+        let givers = (0..interface.inputs.len()).filter(|&input| now(interface.inputs[input].stage));
+        let recipients = (0..interface.outputs.len()).filter(|&output| now(interface.outputs[output].stage));
+        let mut turns = steps.chunk_by(|one, next| one.at == next.at);
+        for place in givers.map(Place::Giver).chain([Place::Committee]).chain(recipients.map(Place::Recipient)) {
+            let turn = turns.next().filter(|turn| turn[0].at == place).ok_or(Flaw::Order(place))?;
+            let middle = match (place, turn) {
+                (Place::Committee, [Step { action: Action::Seal, .. }, rest @ ..]) => rest,
+                (Place::Committee, _) => return Err(Flaw::Order(place)),
+                (_, [Step { action: Action::Take(_), .. }, rest @ .., Step { action: Action::Give(_), .. }]) => rest,
+                _ => return Err(Flaw::Unmatched(place)),
+            };
+            require(middle.iter().all(|step| matches!(step.action, Action::Run(_))), Flaw::Order(place))?;
+        }
+        turns.next().map_or(Ok(()), |turn| Err(Flaw::Order(turn[0].at)))
+    }
+
+    fn give(&mut self, at: Place, vars: &[Var]) -> Verdict {
+        vars.iter().try_for_each(|&var| self.read(at, var))?;
+        if let Place::Recipient(output) = at {
+            let promised = self.whole.program.interface.outputs[output].shape.columns();
+            return require(self.types(vars, 0) == promised, Flaw::Unmatched(at));
+        }
+        self.in_flight.insert(at, self.types(vars, 0));
+        Ok(())
+    }
+
+    fn statement(&mut self, at: Place, statement: &Statement) -> Verdict {
+        let Statement { results, op, .. } = statement;
+        op.operands().into_iter().try_for_each(|var| self.read(at, var))?;
+        if let Some(body) = op.body() {
+            body.parameters.iter().try_for_each(|&var| self.define(at, var))?;
+            body.statements.iter().try_for_each(|inner| self.statement(at, inner))?;
+            body.yields.iter().try_for_each(|&var| self.read(at, var))?;
+            for var in body.statements.iter().flat_map(|inner| &inner.results).chain(&body.parameters) {
+                self.visible.remove(var);
+            }
+        }
+        results.iter().try_for_each(|&var| self.define(at, var))?;
+        if at == Place::Committee {
+            self.authority(statement)?;
+            self.flows(statement)?;
+            return self.messages(statement);
+        }
+        let joint = matches!(op, Op::Declassify { .. } | Op::Random | Op::Input { .. } | Op::Recall(_));
+        require(!joint && !results.is_empty(), Flaw::Order(at))
+    }
+
+    fn define(&mut self, at: Place, var: Var) -> Verdict {
+        require(self.defined.insert(var), Flaw::Misplaced(var))?;
+        self.visible.insert(var, (at, self.stage));
+        require((self.whole.mechanism(var) == Mechanism::Local) == (at != Place::Committee), Flaw::Authority(var))
+    }
+
+    fn read(&self, at: Place, var: Var) -> Verdict {
+        let &(_, stage) = self.visible.get(&var).filter(|found| found.0 == at).ok_or(Flaw::Misplaced(var))?;
+        // A commitment was opened to everyone in its own stage.
+        let safe = matches!(self.whole.mechanism(var), Mechanism::Shared | Mechanism::Commitment);
+        require(stage == self.stage || safe || self.is_public(var), Flaw::Authority(var))
+    }
+
+    fn authority(&mut self, Statement { results, op, .. }: &Statement) -> Verdict {
+        let may_hold = |mechanism: Mechanism, var: Var| {
+            let demand = &self.whole.demands[var.index()];
+            mechanism.may_hold(&demand.label, self.whole.program.interface.committee, &demand.party)
+        };
+        for (place, &var) in results.iter().enumerate() {
+            let mechanism = self.whole.mechanism(var);
+            let allowed = match (op, mechanism) {
+                (Op::Input { .. }, _) if place < 2 => mechanism == Mechanism::Signed,
+                (Op::Input { .. }, Mechanism::Replicated) => false,
+                (Op::Input { .. }, _) => may_hold(Mechanism::Local, var) && may_hold(mechanism, var),
+                (_, Mechanism::Replicated | Mechanism::Shared) => may_hold(mechanism, var),
+                _ => false,
+            };
+            require(allowed, Flaw::Authority(var))?;
+            if mechanism == Mechanism::Commitment {
+                self.unopened.insert(var, results[1]);
+            }
+        }
+        Ok(())
+    }
+
+    fn flows(&self, Statement { results, op, .. }: &Statement) -> Verdict {
+        let state = |state: &usize| self.whole.state[*state].mechanism;
+        match op {
+            Op::Length(_) | Op::Input { .. } => Ok(()),
+            Op::Annotate { .. } | Op::Endorse { .. } => Err(Flaw::Order(Place::Committee)),
+            Op::Declassify { when, .. } => self.all_into(when.as_slice(), results),
+            Op::Range(count) => self.control(&[*count]),
+            Op::Index { list, index } if self.whole.program[*list].ty.depth > 1 => {
+                self.control(&[*index]).and(self.each_into(&[*list], results))
+            }
+            Op::Sort { keys, lists } => self.all_into(keys, results).and(self.each_into(lists, results)),
+            Op::Group { keys, lists } => self.control(keys).and(self.each_into(lists, results)),
+            Op::Map { lists, body } => self.same(lists, &body.parameters).and(self.each_into(&body.yields, results)),
+            Op::Reduce { lists, body } | Op::Scan { lists, body } => {
+                self.same(&results.repeat(2), &body.parameters)?;
+                self.each_into(lists, results).and(self.each_into(&body.yields, results))
+            }
+            Op::Loop { lists, initial, body } => {
+                self.same(&[&results[..], &lists[..]].concat(), &body.parameters)?;
+                self.each_into(initial, results).and(self.each_into(&body.yields, results))
+            }
+            Op::Recall(index) => require(self.whole.mechanism(results[0]) == state(index), Flaw::Exposed(results[0])),
+            Op::Keep { state: index, value } => {
+                require(self.is_clear(*value) || state(index) == Mechanism::Shared, Flaw::Exposed(*value))
+            }
+            Op::Output { to: None, .. } | Op::Abort { .. } => self.control(&op.operands()),
+            Op::Output { to, when, .. } => self.control(to.as_slice()).and(self.control(when.as_slice())),
+            _ => self.all_into(&op.operands(), results),
+        }
+    }
+
+    fn messages(&mut self, Statement { results, op, .. }: &Statement) -> Verdict {
+        match op {
+            Op::Input { input, .. } => {
+                let (from, rows) = (Place::Giver(*input), self.whole.program[results[0]].ty.depth);
+                require(self.in_flight.remove(&from) == Some(self.types(&results[2..], rows)), Flaw::Unmatched(from))
+            }
+            Op::Output { output, to, values, .. } => {
+                for &value in values {
+                    let readers = &self.whole.demands[value.index()].label.readers;
+                    require(self.whole.audiences[*output].implies(readers), Flaw::Misdelivered(value))?;
+                }
+                let types = self.types(values, to.map_or(0, |to| self.whole.program[to].ty.depth));
+                let earlier = self.in_flight.insert(Place::Recipient(*output), types.clone());
+                require(earlier.is_none_or(|earlier| earlier == types), Flaw::Unmatched(Place::Recipient(*output)))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// A commitment counts as released only by an unconditional `Declassify`, of every bid, to everyone.
+    fn note_openings(&mut self, top: &Statement) {
+        let (statements, columns): (_, BTreeMap<_, _>) = match &top.op {
+            Op::Map { lists, body } => (&body.statements[..], body.parameters.iter().zip(lists).collect()),
+            Op::Declassify { value, .. } => (std::slice::from_ref(top), [(value, value)].into()),
+            _ => return,
+        };
+        for Statement { results, op, .. } in statements {
+            if let Op::Declassify { value, when, .. } = op
+                && let Some(column) = columns.get(value)
+                && (when.is_none() || when.as_ref() == self.unopened.get(column))
+                && self.is_public(results[0])
+            {
+                self.unopened.remove(column);
+            }
+        }
+    }
+
+    fn is_clear(&self, var: Var) -> bool {
+        self.whole.mechanism(var).is_clear()
+    }
+
+    fn is_public(&self, var: Var) -> bool {
+        self.whole.demands[var.index()].label.is_public()
+    }
+
+    fn control(&self, vars: &[Var]) -> Verdict {
+        vars.iter().try_for_each(|&var| require(self.is_clear(var) && self.is_public(var), Flaw::SecretControl(var)))
+    }
+
+    fn each_into(&self, from: &[Var], to: &[Var]) -> Verdict {
+        let mut pairs = from.iter().zip(to);
+        pairs.try_for_each(|(&from, &to)| require(self.is_clear(from) || !self.is_clear(to), Flaw::Exposed(from)))
+    }
+
+    fn all_into(&self, from: &[Var], to: &[Var]) -> Verdict {
+        from.iter().try_for_each(|&from| self.each_into(&vec![from; to.len()], to))
+    }
+
+    fn same(&self, outer: &[Var], inner: &[Var]) -> Verdict {
+        let same = |(&outer, &inner)| require(self.whole.mechanism(outer) == self.whole.mechanism(inner), Flaw::Exposed(outer));
+        outer.iter().zip(inner).try_for_each(same)
+    }
+
+    /// The types of one row, if the variables are lists with a row for each party.
+    fn types(&self, vars: &[Var], rows: u8) -> Vec<Type> {
+        let types = vars.iter().map(|&var| self.whole.program[var].ty);
+        types.map(|ty| Type { depth: ty.depth.wrapping_sub(rows), ..ty }).collect()
+    }
+}
