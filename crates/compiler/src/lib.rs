@@ -8,6 +8,7 @@
 
 pub mod choreography;
 mod compiled;
+pub mod explain;
 mod labels;
 mod mechanisms;
 mod projection;
@@ -17,6 +18,7 @@ mod validator;
 
 pub use choreography::Choreography;
 pub use compiled::{Compiled, Network, Options};
+pub use explain::Explanation;
 pub use mechanisms::Mechanism;
 pub use validator::{Flaw, validate};
 

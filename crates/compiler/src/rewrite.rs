@@ -91,14 +91,16 @@ pub struct Aliases(BTreeMap<Var, Var>);
 
 impl Aliases {
     pub fn insert(&mut self, old: Var, new: Var) {
-        self.0.insert(old, self.resolve(new));
+        self.0.insert(old, new);
     }
 
-    pub fn resolve(&self, mut var: Var) -> Var {
-        while let Some(&next) = self.0.get(&var) {
-            var = next;
-        }
-        var
+    /// A variable, and each that has stood for it in turn.
+    pub fn chain(&self, var: Var) -> impl Iterator<Item = Var> {
+        std::iter::successors(Some(var), |var| self.0.get(var).copied())
+    }
+
+    pub fn resolve(&self, var: Var) -> Var {
+        self.chain(var).last().unwrap_or(var)
     }
 }
 

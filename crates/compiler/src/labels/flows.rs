@@ -34,7 +34,7 @@ pub enum Change {
 }
 
 /// The label of every variable.
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub struct Labels {
     pub(super) parties: Parties,
     pub(super) flows: Vec<Flow>,
@@ -77,8 +77,25 @@ impl Labels {
         &self.solution[self.first_state + state]
     }
 
-    pub fn least(&self) -> &Label {
-        &self.least
+    /// Whether two variables hold the same value, or one the rows of the other.
+    pub fn are_copies(&self, one: Var, other: Var) -> bool {
+        self.parties.origin(self.parties.name(one)) == self.parties.origin(self.parties.name(other))
+    }
+
+    /// The secrets that reach these variables without having been released to everyone on the way.
+    pub fn secrets_behind(&self, vars: &[Var]) -> BTreeSet<Var> {
+        let (mut seen, mut wanted) = (BTreeSet::new(), vars.iter().map(|var| var.index()).collect::<Vec<_>>());
+        while let Some(node) = wanted.pop() {
+            if !self.solution[node].is_public() && seen.insert(node) {
+                wanted.extend(self.incoming[node].iter().map(|&flow| self.flows[flow].from));
+            }
+        }
+        seen.into_iter().filter(|&node| node < self.first_state).map(|node| Var(node as u32)).collect()
+    }
+
+    /// Who a `read` clause admits.
+    pub fn audience(&mut self, program: &Program, clause: &Clause) -> Formula {
+        self.clause(program, clause, Half::Read)
     }
 
     /// The `despite` clause that an input's column is held to.

@@ -62,7 +62,7 @@ pub enum Crossing {
     Persist,
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug, Clone, Default)]
 pub struct Parties {
     entries: Vec<Entry>,
     by_meaning: BTreeMap<Meaning, Name>,

@@ -73,6 +73,8 @@ pub fn split(draft: &mut Draft, labels: &mut Labels) -> Result<Vec<Block>, Vec<D
         own.iter().for_each(|&var| rewiring.send(draft, &survey, input, var, &carriers[&var]));
     }
     rewiring.apply(draft, &survey);
+    let copies = survey.sources.iter().filter(|(_, source)| draft.fates.local.contains(source));
+    draft.fates.local.extend(copies.map(|(&copy, _)| copy).collect::<Vec<_>>());
     Ok(programs)
 }
 
@@ -287,7 +289,8 @@ impl Survey {
         let statements: Vec<_> = places.iter().filter_map(|&place| self.pieces[place].statement.clone()).collect();
         statements.iter().for_each(|top| top.visit(&mut |inner| draft.fates.local.extend(&inner.results)));
         let columns: Vec<_> = self.inputs[&input].iter().map(|&column| (column, 0)).collect();
-        draft.fates.local.extend(&self.inputs[&input][2..]);
+        let used = self.inputs[&input][2..].iter().filter(|column| places.contains(&self.piece_of[column]));
+        draft.fates.local.extend(used);
         draft.local_copy(&columns, statements, sent, |var| self.source(var))
     }
 }
@@ -333,11 +336,19 @@ impl Rewiring {
             None => var,
             Some(_) => draft.fresh(var, u8::from(piece.body.is_some()), carrier.mechanism),
         };
+        if column != var {
+            draft.fates.computed.insert(column);
+            // Its row may be nameless where the list of them is not.
+            let lists = survey.sources.iter().filter(|(_, source)| **source == var);
+            let name = lists.filter_map(|(&list, _)| draft.program[list].name.clone()).next();
+            draft.program.variables[column.index()].name = draft.program[var].name.clone().or(name);
+        }
         draft.mechanisms[column.index()] = carrier.mechanism;
         draft.demands[column.index()] = carrier.demand.clone();
         self.columns.entry(input).or_default().push(column);
         if let Some(body) = piece.body {
             let row = draft.fresh(var, 0, carrier.mechanism);
+            draft.fates.computed.insert(row);
             self.rows.entry(body).or_default().push((column, row));
             draft.fates.aliases.insert(var, row);
         } else if column != var {

@@ -28,12 +28,14 @@ use sizes::Sizes;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// What became of the source's variables.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct Fates {
     /// The variable that stands for each in the committee's program.
     pub aliases: Aliases,
-    /// Those that only a giver or a recipient computes.
+    /// Those that a giver or a recipient holds.
     pub local: BTreeSet<Var>,
+    /// The columns of inputs, and their rows, that givers compute.
+    pub computed: BTreeSet<Var>,
 }
 
 /// A program on its way to being split. Its stages are what is left to the committee.
@@ -56,7 +58,7 @@ pub fn select(
         program: source.clone(),
         demands: (0..source.variables.len() as u32).map(demand).collect(),
         mechanisms: vec![Mechanism::Replicated; source.variables.len()],
-        fates: Fates { aliases: Aliases::default(), local: BTreeSet::new() },
+        fates: Fates::default(),
     };
     draft.simplify();
     let givers = givers::split(&mut draft, labels)?;

@@ -1,0 +1,26 @@
+use crate::rule::Rule;
+use anyhow::Result;
+use bulkhead_compiler::Options;
+use std::path::PathBuf;
+
+/// Accepts a program, or says how it would leak a secret or could be cheated.
+#[derive(Debug, clap::Args)]
+pub struct Arguments {
+    /// The program, such as examples/lane.bh.
+    file: PathBuf,
+    /// Print {"accepted": ..., "errors": [...]}, with positions in bytes.
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(Arguments { file, json }: Arguments) -> Result<()> {
+    let rule = Rule::read(&file)?;
+    if json {
+        let errors = bulkhead_compiler::compile(&rule.text, Options::default()).err().unwrap_or_default();
+        crate::print(format_args!("{}\n", serde_json::json!({ "accepted": errors.is_empty(), "errors": errors })))?;
+        anyhow::ensure!(errors.is_empty(), "{} is rejected", file.display());
+        return Ok(());
+    }
+    rule.split(Options::default())?;
+    crate::print(format_args!("{} is accepted; `bulkhead explain` says what it releases\n", file.display()))
+}

@@ -1,0 +1,36 @@
+use crate::rule::{Rule, Selection};
+use anyhow::Result;
+use std::path::PathBuf;
+
+/// Splits a program among the bidders and the committee, and prints the outcome.
+#[derive(Debug, clap::Args)]
+pub struct Arguments {
+    /// The program, such as examples/lane.bh.
+    file: PathBuf,
+    #[arg(long, value_enum, default_value_t = Emit::Roles)]
+    emit: Emit,
+    #[command(flatten)]
+    selection: Selection,
+}
+
+#[derive(Debug, Clone, Copy, clap::ValueEnum)]
+enum Emit {
+    /// The central program, inlined and taken apart into scalars.
+    Core,
+    /// The whole protocol as one program.
+    Choreography,
+    /// Each role's own program.
+    Roles,
+    /// The name under which the compiled program is deployed.
+    Hash,
+}
+
+pub fn run(Arguments { file, emit, selection }: Arguments) -> Result<()> {
+    let split = Rule::read(&file)?.split(selection.options())?;
+    match emit {
+        Emit::Core => crate::print(split.central()),
+        Emit::Choreography => crate::print(split.choreography()),
+        Emit::Roles => crate::print(split.project()),
+        Emit::Hash => crate::print(format_args!("{}\n", split.project().hash())),
+    }
+}

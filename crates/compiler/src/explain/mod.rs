@@ -1,0 +1,247 @@
+//! What the compiler found, for people: who learns what, what travels how, and each variable's label.
+
+mod html;
+mod releases;
+mod text;
+
+pub use releases::{Release, ReleaseKind};
+
+use crate::{
+    Compiled, Mechanism, Split,
+    choreography::{Action, givers_name},
+    labels::Words,
+};
+use bulkhead_language::{
+    Source, Span,
+    ir::{Block, Op, Program, Var},
+};
+use bulkhead_primitives::{Committee, Digest};
+use serde::Serialize;
+use std::collections::{BTreeMap, BTreeSet};
+
+#[derive(Debug, Clone, Serialize)]
+pub struct Explanation {
+    pub program: String,
+    pub hash: Digest,
+    #[serde(skip)]
+    pub committee: Committee,
+    /// What the program takes on trust.
+    pub assumption: String,
+    /// Those that the program uses.
+    pub mechanisms: Vec<Mechanism>,
+    /// Every way in which anyone learns anything, in the order of the program.
+    pub releases: Vec<Release>,
+    /// What no program can hide.
+    pub public_anyway: Vec<String>,
+    pub stages: Vec<Stage>,
+    pub variables: Vec<Variable>,
+    /// Left for whoever can run the program to fill in.
+    pub cost: Option<Cost>,
+}
+
+#[derive(Debug, Clone, Serialize)]
+pub struct Stage {
+    pub name: String,
+    pub inputs: Vec<Input>,
+    /// How many statements the committee runs by each mechanism.
+    pub statements: BTreeMap<Mechanism, usize>,
+    pub outputs: Vec<Output>,
+}
+
+#[derive(Debug, Clone, Serialize)]
+pub struct Input {
+    pub name: String,
+    pub from: String,
+    pub sent: Vec<Sent>,
+}
+
+/// One scalar of a bid as it travels.
+#[derive(Debug, Clone, Serialize)]
+pub struct Sent {
+    pub name: String,
+    pub bits: u32,
+    pub mechanism: Mechanism,
+    /// Whether its giver computes it, unchecked, from what it was given.
+    pub computed_by_giver: bool,
+}
+
+#[derive(Debug, Clone, Serialize)]
+pub struct Output {
+    pub name: String,
+    pub to: String,
+    pub finished_by_recipient: bool,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+pub struct Variable {
+    pub name: String,
+    pub line: usize,
+    #[serde(rename = "type")]
+    pub ty: String,
+    pub label: String,
+    /// `None` if nothing depends on it, so that nobody computes it.
+    pub mechanism: Option<Mechanism>,
+    /// Where the source binds it or reads it.
+    #[serde(skip)]
+    pub mentions: Vec<Span>,
+}
+
+/// For one round.
+#[derive(Debug, Clone, Copy, Default, Serialize)]
+pub struct Cost {
+    pub auctions: usize,
+    /// In each auction and stage.
+    pub bids: usize,
+    pub and_gates: u64,
+    /// Exchanges among the operators, one after another.
+    pub depth: u64,
+    /// By each operator, to compute.
+    pub sent_bytes: u64,
+}
+
+impl Split {
+    /// `source` is what this was compiled from.
+    pub fn explain(&self, source: Source) -> Explanation {
+        let (compiled, interface) = (self.project(), &self.central.interface);
+        let releases = releases::report(self, source);
+        let stages: Vec<_> = (0..interface.stages.len()).map(|stage| summarise(&compiled, stage, &releases)).collect();
+        let (size, faults) = (interface.committee.size(), interface.committee.faults());
+        Explanation {
+            program: interface.name.clone(),
+            hash: compiled.hash(),
+            committee: interface.committee,
+            assumption: format!(
+                "No more than {faults} of the {size} operators collude. Any number of bidders may collude with them."
+            ),
+            mechanisms: mechanisms_used(&stages),
+            releases,
+            public_anyway: releases::public_anyway(interface),
+            stages,
+            variables: self.variables(source),
+            cost: None,
+        }
+    }
+
+    /// Each variable that the author named.
+    pub fn variables(&self, source: Source) -> Vec<Variable> {
+        let (words, running) = (Words::new(&self.central, &self.labels), self.running());
+        let lines = Lines::of(source);
+        let described = self.central.variables.iter().zip((0..).map(Var)).filter_map(|(variable, var)| {
+            let first = variable.mentions.iter().min().copied();
+            let mut label = words.label(&self.labels, self.labels.of(var));
+            if let Some(count) = self.labels.hardening(var).and_then(|clause| clause.despite) {
+                label.insert_str(label.len() - 1, &format!(" despite {count} operators"));
+            }
+            Some(Variable {
+                name: variable.name.clone()?,
+                line: lines.line(first.unwrap_or_else(|| self.central.authored(variable.site))),
+                ty: variable.ty.to_string(),
+                label,
+                mechanism: self.fate(var, &running),
+                mentions: variable.mentions.clone(),
+            })
+        });
+        let mut variables: Vec<_> = described.collect();
+        variables.sort_by_key(|variable| variable.line);
+        variables
+    }
+
+    /// The variables of the choreography.
+    fn running(&self) -> BTreeSet<Var> {
+        let mut running = BTreeSet::new();
+        for step in self.choreography.stages.iter().flatten() {
+            if let Action::Run(statement) = &step.action {
+                statement.visit(&mut |inner| {
+                    running.extend(inner.results.iter().chain(inner.op.body().into_iter().flat_map(|body| &body.parameters)));
+                });
+            }
+        }
+        running
+    }
+
+    /// A value that its giver computes is local under the names that the giver may corrupt, and under an
+    /// endorsed name is whatever carries it to the committee.
+    fn fate(&self, var: Var, running: &BTreeSet<Var>) -> Option<Mechanism> {
+        let held = Some(self.fates.aliases.resolve(var)).filter(|held| running.contains(held));
+        let held = held.map(|held| self.choreography.mechanism(held));
+        let origin = self.fates.aliases.chain(var).find(|alias| self.fates.local.contains(alias));
+        let computed = self.fates.computed.contains(&self.fates.aliases.resolve(var));
+        let unvouched = self.labels.of(var).corrupters.coalitions().iter().any(|least| least.operators == 0);
+        match held {
+            Some(_) if computed && unvouched => Some(Mechanism::Local),
+            Some(held) => Some(held),
+            None => origin.map(|_| Mechanism::Local),
+        }
+    }
+}
+
+fn summarise(compiled: &Compiled, stage: usize, releases: &[Release]) -> Stage {
+    let (program, interface) = (&compiled.program, compiled.interface());
+    let mut summary = Stage {
+        name: interface.stages[stage].clone(),
+        inputs: Vec::new(),
+        statements: BTreeMap::new(),
+        outputs: Vec::new(),
+    };
+    for statement in &program.stages[stage] {
+        if let Op::Input { input, .. } = statement.op {
+            let sent = sent(compiled, &compiled.givers[input], &statement.results[2..]);
+            let name = interface.inputs[input].name.clone();
+            summary.inputs.push(Input { name, from: givers_name(interface, input), sent });
+            continue;
+        }
+        statement.visit(&mut |inner| {
+            let mechanism = inner.results.iter().map(|&result| compiled.mechanism(result)).max();
+            *summary.statements.entry(mechanism.unwrap_or(Mechanism::Replicated)).or_default() += 1;
+        });
+    }
+    let outputs = interface.outputs.iter().zip(&compiled.recipients);
+    for (output, recipient) in outputs.filter(|(output, _)| usize::from(output.stage) == stage) {
+        let release = releases.iter().find(|release| release.kind == ReleaseKind::Output && release.what == output.name);
+        summary.outputs.push(Output {
+            name: output.name.clone(),
+            to: release.map_or("nobody".into(), |release| release.to.clone()),
+            finished_by_recipient: !recipient.statements.is_empty(),
+        });
+    }
+    summary
+}
+
+fn sent(compiled: &Compiled, giver: &Block, columns: &[Var]) -> Vec<Sent> {
+    let describe = |(&column, yielded): (&Var, &Var)| Sent {
+        name: name_of(&compiled.program, column),
+        bits: compiled.program[column].ty.scalar.bits(),
+        mechanism: compiled.mechanism(column),
+        computed_by_giver: !giver.parameters.contains(yielded),
+    };
+    columns.iter().zip(&giver.yields).map(describe).collect()
+}
+
+fn name_of(program: &Program, var: Var) -> String {
+    program[var].name.clone().unwrap_or_else(|| format!("a {}", program[var].ty.scalar))
+}
+
+/// Every result reaches bidders under the operators' signatures.
+fn mechanisms_used(stages: &[Stage]) -> Vec<Mechanism> {
+    let mut used = BTreeSet::from([Mechanism::Signed]);
+    for stage in stages {
+        let sent = || stage.inputs.iter().flat_map(|input| &input.sent);
+        used.extend(stage.statements.keys().copied().chain(sent().map(|sent| sent.mechanism)));
+        let local = sent().any(|sent| sent.computed_by_giver) || stage.outputs.iter().any(|output| output.finished_by_recipient);
+        used.extend(local.then_some(Mechanism::Local));
+    }
+    used.into_iter().collect()
+}
+
+/// Where each line of the author's file starts.
+struct Lines(Vec<usize>);
+
+impl Lines {
+    fn of(source: Source) -> Self {
+        Self([0].into_iter().chain(source.text.match_indices('\n').map(|(place, _)| place + 1)).collect())
+    }
+
+    fn line(&self, span: Span) -> usize {
+        self.0.partition_point(|&start| start <= span.start as usize)
+    }
+}

@@ -1,0 +1,65 @@
+//! An explanation for a terminal.
+
+use super::{Cost, Explanation, Sent, Variable};
+use std::{collections::BTreeSet, fmt};
+
+impl Explanation {
+    /// Who learns what, and nothing else.
+    pub fn release_report(&self) -> String {
+        let mut report = format!("What is taken on trust\n  {}\n\nWho learns what\n", self.assumption);
+        for release in &self.releases {
+            report += &format!("  line {}: {}\n", release.line, release.text);
+        }
+        report += "\nWhat is public in any case\n";
+        self.public_anyway.iter().for_each(|fact| report += &format!("  {fact}\n"));
+        report
+    }
+
+    /// One of each set of variables that look alike, as those of a function that is called twice may.
+    pub(super) fn distinct_variables(&self) -> impl Iterator<Item = &Variable> {
+        let mut seen = BTreeSet::new();
+        self.variables.iter().filter(move |it| seen.insert((it.line, &it.name, &it.ty, &it.label, it.mechanism)))
+    }
+}
+
+impl fmt::Display for Explanation {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        writeln!(f, "Program {}, hash {}\n\n{}", self.program, self.hash, self.release_report())?;
+        writeln!(f, "What a bidder sends")?;
+        for input in self.stages.iter().flat_map(|stage| &stage.inputs) {
+            writeln!(f, "  {}, from {}", input.name, input.from)?;
+            input.sent.iter().try_for_each(|sent| writeln!(f, "    {sent}"))?;
+        }
+        writeln!(f, "\nMechanisms")?;
+        for mechanism in &self.mechanisms {
+            writeln!(f, "  {mechanism:<11} {}", mechanism.describe(self.committee))?;
+        }
+        writeln!(f, "\nVariables")?;
+        let width = |of: fn(&Variable) -> usize| self.variables.iter().map(of).max().unwrap_or(0).min(40);
+        let (names, types) = (width(|variable| variable.name.len()), width(|variable| variable.ty.len()));
+        for Variable { name, line, ty, label, mechanism, .. } in self.distinct_variables() {
+            let mechanism = mechanism.map_or("unused".into(), |mechanism| mechanism.to_string());
+            writeln!(f, "  {line:>4}  {name:<names$}  {ty:<types$}  {mechanism:<10}  {label}")?;
+        }
+        self.cost.iter().try_for_each(|cost| writeln!(f, "\nEstimated cost\n  {cost}"))
+    }
+}
+
+impl fmt::Display for Sent {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{}: {} bits, {}", self.name, self.bits, self.mechanism)?;
+        if self.computed_by_giver {
+            f.write_str("; computed by its sender, so a dishonest one can send any value")?;
+        }
+        Ok(())
+    }
+}
+
+impl fmt::Display for Cost {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let Self { auctions, bids, and_gates, depth, sent_bytes } = *self;
+        let megabytes = sent_bytes as f64 / 1e6;
+        write!(f, "For {auctions} auctions of {bids} bids: {and_gates} AND gates, in {depth} exchanges ")?;
+        write!(f, "among the operators, each of which sends {megabytes:.1} MB.")
+    }
+}
