@@ -1,26 +1,21 @@
 //! The choices that are made when a program is deployed, for every command that deploys one.
 
-use crate::files;
-use anyhow::{Result, anyhow};
-use bulkhead_compiler::{Network, Options, compile};
+use crate::{
+    files,
+    rule::{Selection, split},
+};
+use anyhow::Result;
 use bulkhead_engine::Engine;
-use bulkhead_language::{Diagnostic, Source, interface::Interface};
+use bulkhead_language::{Source, interface::Interface};
 use bulkhead_protocol::motion::Program;
 use bulkhead_sharing::Shape;
-use std::{io::IsTerminal, path::Path, sync::Arc};
+use std::{path::Path, sync::Arc};
 
 #[derive(Debug, Clone, clap::Args)]
 #[command(next_help_heading = "Compiling and deploying")]
 pub struct Compilation {
-    /// Secret-share everything that can be, as a baseline for the compiler's choice of mechanisms
-    #[arg(long)]
-    pub naive: bool,
-    /// The round trip between operators to compile for
-    #[arg(long, value_name = "MILLISECONDS", value_parser = clap::value_parser!(u32).range(..=60_000))]
-    pub for_rtt_ms: Option<u32>,
-    /// The bandwidth of an operator to compile for
-    #[arg(long, value_name = "MBIT/S", value_parser = clap::value_parser!(u32).range(1..))]
-    pub for_mbit: Option<u32>,
+    #[command(flatten)]
+    pub selection: Selection,
     /// How many shards a round's auctions fall into [default: one for each worker]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
     pub shards: Option<u16>,
@@ -48,15 +43,7 @@ impl Compilation {
     }
 
     pub fn compile(&self, source: Source) -> Result<Rule> {
-        let usual = Network::default();
-        let network = Network {
-            round_trip_micros: self.for_rtt_ms.map_or(usual.round_trip_micros, |millis| millis * 1_000),
-            megabits_per_second: self.for_mbit.unwrap_or(usual.megabits_per_second),
-        };
-        let compiled =
-            compile(source.text, Options { naive: self.naive, network }).map_err(|diagnostics| {
-                anyhow!(Diagnostic::render_all(&diagnostics, source, std::io::stderr().is_terminal()))
-            })?;
+        let compiled = split(source, self.selection.options())?.project();
         Ok(Rule { source: source.text.into(), engine: Engine::new(Arc::new(compiled)) })
     }
 

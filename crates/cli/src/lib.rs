@@ -9,6 +9,7 @@ pub mod deployment;
 pub mod files;
 pub mod home;
 pub mod node;
+pub mod rule;
 pub mod supervisor;
 pub mod table;
 
@@ -38,6 +39,11 @@ pub fn start_logging() {
     } else {
         logs.init();
     }
+}
+
+/// Writes to standard output. Unlike `print!`, it does not panic if nobody is reading.
+pub fn print(text: impl std::fmt::Display) -> anyhow::Result<()> {
+    Ok(io::Write::write_all(&mut io::stdout(), text.to_string().as_bytes())?)
 }
 
 /// Says what went wrong, if anything did. A reader that has gone away, as `head` does, is not wrong.

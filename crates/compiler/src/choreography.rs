@@ -86,7 +86,8 @@ impl Choreography {
     ) -> Self {
         let mut stages = vec![Vec::new(); program.stages.len()];
         for (input, block) in givers.into_iter().enumerate() {
-            stages[usize::from(program.interface.inputs[input].stage)].extend(steps(Place::Giver(input), block));
+            stages[usize::from(program.interface.inputs[input].stage)]
+                .extend(steps(Place::Giver(input), block));
         }
         for (steps, statements) in stages.iter_mut().zip(std::mem::take(&mut program.stages)) {
             let actions = [Action::Seal].into_iter().chain(statements.into_iter().map(Action::Run));
@@ -116,7 +117,10 @@ pub(crate) fn givers_name(interface: &Interface, input: usize) -> String {
     let name = |giver: &Giver| match *giver {
         Giver::Role(role) => interface.roles[usize::from(role)].name.as_str(),
         Giver::Parameter(word) => {
-            let words = interface.parameters.iter().flat_map(|field| field.shape.columns().into_iter().map(move |_| field));
+            let words = interface
+                .parameters
+                .iter()
+                .flat_map(|field| field.shape.columns().into_iter().map(move |_| field));
             words.map(|field| field.name.as_str()).nth(word).unwrap_or("a parameter")
         }
     };
@@ -126,23 +130,35 @@ pub(crate) fn givers_name(interface: &Interface, input: usize) -> String {
 impl fmt::Display for Choreography {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let remark = |var| format!(" @{}", self.mechanism(var));
-        let (printer, interface) = (Printer { program: &self.program, remark: &remark }, &self.program.interface);
+        let (printer, interface) =
+            (Printer { program: &self.program, remark: &remark }, &self.program.interface);
         let list = |vars: &[Var]| vars.iter().map(|&var| printer.var(var)).collect::<Vec<_>>().join(", ");
         for (name, steps) in interface.stages.iter().zip(&self.stages) {
             writeln!(f, "stage {name}")?;
             for run in steps.chunk_by(|one, next| one.at == next.at) {
                 match run[0].at {
                     Place::Giver(input) => {
-                        writeln!(f, "    at {}, for each bid of {}", givers_name(interface, input), interface.inputs[input].name)?;
+                        writeln!(
+                            f,
+                            "    at {}, for each bid of {}",
+                            givers_name(interface, input),
+                            interface.inputs[input].name
+                        )?;
                     }
                     Place::Committee => writeln!(f, "    at the committee")?,
-                    Place::Recipient(output) => writeln!(f, "    at each recipient of {}", interface.outputs[output].name)?,
+                    Place::Recipient(output) => {
+                        writeln!(f, "    at each recipient of {}", interface.outputs[output].name)?
+                    }
                 }
                 for Step { at, action } in run {
                     match (action, at) {
                         (Action::Take(vars), Place::Giver(_)) => writeln!(f, "        take {}", list(vars))?,
-                        (Action::Take(vars), _) => writeln!(f, "        receive {} <- committee @signed", list(vars))?,
-                        (Action::Give(vars), Place::Giver(_)) => writeln!(f, "        send {} -> committee", list(vars))?,
+                        (Action::Take(vars), _) => {
+                            writeln!(f, "        receive {} <- committee @signed", list(vars))?
+                        }
+                        (Action::Give(vars), Place::Giver(_)) => {
+                            writeln!(f, "        send {} -> committee", list(vars))?
+                        }
                         (Action::Give(vars), _) => writeln!(f, "        learn {}", list(vars))?,
                         (Action::Seal, _) => writeln!(f, "        seal the bids that have arrived")?,
                         (Action::Run(statement), _) => f.write_str(&self.statement(&printer, statement))?,

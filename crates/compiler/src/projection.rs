@@ -53,7 +53,10 @@ impl fmt::Display for Compiled {
         let list = |vars: &[Var]| vars.iter().map(|&var| printer.var(var)).collect::<Vec<_>>().join(", ");
         let block = |f: &mut fmt::Formatter, block: &Block, take: &str, give: &str| {
             writeln!(f, "    {take} {}", list(&block.parameters))?;
-            block.statements.iter().try_for_each(|statement| f.write_str(&printer.statement(statement, 1)))?;
+            block
+                .statements
+                .iter()
+                .try_for_each(|statement| f.write_str(&printer.statement(statement, 1)))?;
             writeln!(f, "    {give} {}", list(&block.yields))
         };
         writeln!(f, "program {}, version {}, hash {}", interface.name, self.version, self.hash())?;
@@ -68,7 +71,12 @@ impl fmt::Display for Compiled {
             }
         }
         for (output, recipient) in interface.outputs.iter().zip(&self.recipients) {
-            writeln!(f, "\nrole {}, getting {}", if output.public { "anyone" } else { "recipient" }, output.name)?;
+            writeln!(
+                f,
+                "\nrole {}, getting {}",
+                if output.public { "anyone" } else { "recipient" },
+                output.name
+            )?;
             block(f, recipient, "receive", "learn")?;
         }
         Ok(())

@@ -59,15 +59,25 @@ pub fn add_rows(op: &mut Op, list: Var, row: Var) {
 /// Pairs of a variable and one that is made from it, by this statement but not by those in its body.
 pub fn dependencies(Statement { results, op, .. }: &Statement) -> Vec<(Var, Var)> {
     let pairs = |from: &[Var], to: &[Var]| from.iter().copied().zip(to.to_vec()).collect::<Vec<_>>();
-    let all = |from: &[Var]| from.iter().flat_map(|&from| results.iter().map(move |&to| (from, to))).collect();
+    let all =
+        |from: &[Var]| from.iter().flat_map(|&from| results.iter().map(move |&to| (from, to))).collect();
     let parts: Vec<Vec<_>> = match op {
         Op::Map { body, .. } => vec![rows(op).collect(), pairs(&body.yields, results)],
         Op::Reduce { lists, body } | Op::Scan { lists, body } => {
-            vec![pairs(lists, results), pairs(&body.yields, results), pairs(&results.repeat(2), &body.parameters)]
+            vec![
+                pairs(lists, results),
+                pairs(&body.yields, results),
+                pairs(&results.repeat(2), &body.parameters),
+            ]
         }
         Op::Loop { initial, body, .. } => {
             let carried = &body.parameters[..initial.len()];
-            vec![rows(op).collect(), pairs(initial, carried), pairs(&body.yields, carried), pairs(carried, results)]
+            vec![
+                rows(op).collect(),
+                pairs(initial, carried),
+                pairs(&body.yields, carried),
+                pairs(carried, results),
+            ]
         }
         Op::Sort { keys, lists } | Op::Group { keys, lists } => vec![pairs(lists, results), all(keys)],
         _ => vec![all(&op.operands())],
@@ -121,8 +131,12 @@ fn forward(statement: &mut Statement, aliases: &mut Aliases) {
         body.yields.iter_mut().for_each(|yielded| *yielded = aliases.resolve(*yielded));
     }
     match &mut statement.op {
-        Op::Annotate { value, .. } | Op::Endorse { value, .. } => aliases.insert(statement.results[0], *value),
-        Op::Input { label, .. } | Op::Declassify { to: label, .. } => (label.read, label.trust) = (None, None),
+        Op::Annotate { value, .. } | Op::Endorse { value, .. } => {
+            aliases.insert(statement.results[0], *value)
+        }
+        Op::Input { label, .. } | Op::Declassify { to: label, .. } => {
+            (label.read, label.trust) = (None, None)
+        }
         Op::Map { lists, body } => {
             let list_of: BTreeMap<_, _> = body.parameters.iter().zip(lists.iter()).collect();
             for (yielded, &result) in body.yields.iter().zip(&statement.results) {

@@ -102,12 +102,17 @@ impl Validator<'_> {
         let givers = (0..interface.inputs.len()).filter(|&input| now(interface.inputs[input].stage));
         let recipients = (0..interface.outputs.len()).filter(|&output| now(interface.outputs[output].stage));
         let mut turns = steps.chunk_by(|one, next| one.at == next.at);
-        for place in givers.map(Place::Giver).chain([Place::Committee]).chain(recipients.map(Place::Recipient)) {
+        for place in
+            givers.map(Place::Giver).chain([Place::Committee]).chain(recipients.map(Place::Recipient))
+        {
             let turn = turns.next().filter(|turn| turn[0].at == place).ok_or(Flaw::Order(place))?;
             let middle = match (place, turn) {
                 (Place::Committee, [Step { action: Action::Seal, .. }, rest @ ..]) => rest,
                 (Place::Committee, _) => return Err(Flaw::Order(place)),
-                (_, [Step { action: Action::Take(_), .. }, rest @ .., Step { action: Action::Give(_), .. }]) => rest,
+                (
+                    _,
+                    [Step { action: Action::Take(_), .. }, rest @ .., Step { action: Action::Give(_), .. }],
+                ) => rest,
                 _ => return Err(Flaw::Unmatched(place)),
             };
             require(middle.iter().all(|step| matches!(step.action, Action::Run(_))), Flaw::Order(place))?;
@@ -149,7 +154,10 @@ impl Validator<'_> {
     fn define(&mut self, at: Place, var: Var) -> Verdict {
         require(self.defined.insert(var), Flaw::Misplaced(var))?;
         self.visible.insert(var, (at, self.stage));
-        require((self.whole.mechanism(var) == Mechanism::Local) == (at != Place::Committee), Flaw::Authority(var))
+        require(
+            (self.whole.mechanism(var) == Mechanism::Local) == (at != Place::Committee),
+            Flaw::Authority(var),
+        )
     }
 
     fn read(&self, at: Place, var: Var) -> Verdict {
@@ -193,7 +201,9 @@ impl Validator<'_> {
             }
             Op::Sort { keys, lists } => self.all_into(keys, results).and(self.each_into(lists, results)),
             Op::Group { keys, lists } => self.control(keys).and(self.each_into(lists, results)),
-            Op::Map { lists, body } => self.same(lists, &body.parameters).and(self.each_into(&body.yields, results)),
+            Op::Map { lists, body } => {
+                self.same(lists, &body.parameters).and(self.each_into(&body.yields, results))
+            }
             Op::Reduce { lists, body } | Op::Scan { lists, body } => {
                 self.same(&results.repeat(2), &body.parameters)?;
                 self.each_into(lists, results).and(self.each_into(&body.yields, results))
@@ -202,7 +212,9 @@ impl Validator<'_> {
                 self.same(&[&results[..], &lists[..]].concat(), &body.parameters)?;
                 self.each_into(initial, results).and(self.each_into(&body.yields, results))
             }
-            Op::Recall(index) => require(self.whole.mechanism(results[0]) == state(index), Flaw::Exposed(results[0])),
+            Op::Recall(index) => {
+                require(self.whole.mechanism(results[0]) == state(index), Flaw::Exposed(results[0]))
+            }
             Op::Keep { state: index, value } => {
                 require(self.is_clear(*value) || state(index) == Mechanism::Shared, Flaw::Exposed(*value))
             }
@@ -216,7 +228,10 @@ impl Validator<'_> {
         match op {
             Op::Input { input, .. } => {
                 let (from, rows) = (Place::Giver(*input), self.whole.program[results[0]].ty.depth);
-                require(self.in_flight.remove(&from) == Some(self.types(&results[2..], rows)), Flaw::Unmatched(from))
+                require(
+                    self.in_flight.remove(&from) == Some(self.types(&results[2..], rows)),
+                    Flaw::Unmatched(from),
+                )
             }
             Op::Output { output, to, values, .. } => {
                 for &value in values {
@@ -225,7 +240,10 @@ impl Validator<'_> {
                 }
                 let types = self.types(values, to.map_or(0, |to| self.whole.program[to].ty.depth));
                 let earlier = self.in_flight.insert(Place::Recipient(*output), types.clone());
-                require(earlier.is_none_or(|earlier| earlier == types), Flaw::Unmatched(Place::Recipient(*output)))
+                require(
+                    earlier.is_none_or(|earlier| earlier == types),
+                    Flaw::Unmatched(Place::Recipient(*output)),
+                )
             }
             _ => Ok(()),
         }
@@ -258,12 +276,15 @@ impl Validator<'_> {
     }
 
     fn control(&self, vars: &[Var]) -> Verdict {
-        vars.iter().try_for_each(|&var| require(self.is_clear(var) && self.is_public(var), Flaw::SecretControl(var)))
+        vars.iter()
+            .try_for_each(|&var| require(self.is_clear(var) && self.is_public(var), Flaw::SecretControl(var)))
     }
 
     fn each_into(&self, from: &[Var], to: &[Var]) -> Verdict {
         let mut pairs = from.iter().zip(to);
-        pairs.try_for_each(|(&from, &to)| require(self.is_clear(from) || !self.is_clear(to), Flaw::Exposed(from)))
+        pairs.try_for_each(|(&from, &to)| {
+            require(self.is_clear(from) || !self.is_clear(to), Flaw::Exposed(from))
+        })
     }
 
     fn all_into(&self, from: &[Var], to: &[Var]) -> Verdict {
@@ -271,7 +292,9 @@ impl Validator<'_> {
     }
 
     fn same(&self, outer: &[Var], inner: &[Var]) -> Verdict {
-        let same = |(&outer, &inner)| require(self.whole.mechanism(outer) == self.whole.mechanism(inner), Flaw::Exposed(outer));
+        let same = |(&outer, &inner)| {
+            require(self.whole.mechanism(outer) == self.whole.mechanism(inner), Flaw::Exposed(outer))
+        };
         outer.iter().zip(inner).try_for_each(same)
     }
 

@@ -1,4 +1,4 @@
-use crate::rule::Rule;
+use crate::rule::{RuleFile, split};
 use anyhow::Result;
 use bulkhead_compiler::Options;
 use std::path::PathBuf;
@@ -14,13 +14,16 @@ pub struct Arguments {
 }
 
 pub fn run(Arguments { file, json }: Arguments) -> Result<()> {
-    let rule = Rule::read(&file)?;
+    let rule = RuleFile::read(&file)?;
     if json {
         let errors = bulkhead_compiler::compile(&rule.text, Options::default()).err().unwrap_or_default();
-        crate::print(format_args!("{}\n", serde_json::json!({ "accepted": errors.is_empty(), "errors": errors })))?;
+        crate::print(format_args!(
+            "{}\n",
+            serde_json::json!({ "accepted": errors.is_empty(), "errors": errors })
+        ))?;
         anyhow::ensure!(errors.is_empty(), "{} is rejected", file.display());
         return Ok(());
     }
-    rule.split(Options::default())?;
+    split(rule.source(), Options::default())?;
     crate::print(format_args!("{} is accepted; `bulkhead explain` says what it releases\n", file.display()))
 }

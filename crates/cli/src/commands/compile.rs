@@ -1,4 +1,4 @@
-use crate::rule::{Rule, Selection};
+use crate::rule::{RuleFile, Selection, split};
 use anyhow::Result;
 use std::path::PathBuf;
 
@@ -26,7 +26,7 @@ enum Emit {
 }
 
 pub fn run(Arguments { file, emit, selection }: Arguments) -> Result<()> {
-    let split = Rule::read(&file)?.split(selection.options())?;
+    let split = split(RuleFile::read(&file)?.source(), selection.options())?;
     match emit {
         Emit::Core => crate::print(split.central()),
         Emit::Choreography => crate::print(split.choreography()),

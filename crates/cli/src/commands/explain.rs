@@ -1,4 +1,4 @@
-use crate::rule::{Rule, Selection};
+use crate::rule::{RuleFile, Selection, split};
 use anyhow::{Context, Result};
 use bulkhead_compiler::{Compiled, explain::Cost};
 use bulkhead_engine::Engine;
@@ -26,14 +26,13 @@ pub struct Arguments {
 }
 
 pub fn run(Arguments { file, json, html, auctions, bids, selection }: Arguments) -> Result<()> {
-    let rule = Rule::read(&file)?;
-    let split = rule.split(selection.options())?;
+    let rule = RuleFile::read(&file)?;
+    let split = split(rule.source(), selection.options())?;
     let mut explanation = split.explain(rule.source());
     explanation.cost = Some(estimate(split.project(), auctions as usize, bids as usize));
     match html {
-        Some(Some(page)) => {
-            fs::write(&page, explanation.html(&rule.text)).with_context(|| format!("cannot write {}", page.display()))
-        }
+        Some(Some(page)) => fs::write(&page, explanation.html(&rule.text))
+            .with_context(|| format!("cannot write {}", page.display())),
         Some(None) => crate::print(explanation.html(&rule.text)),
         None if json => crate::print(serde_json::to_string_pretty(&explanation)? + "\n"),
         None => crate::print(explanation),
@@ -43,7 +42,8 @@ pub fn run(Arguments { file, json, html, auctions, bids, selection }: Arguments)
 /// The bids of a stage are spread evenly over those of its inputs that take more than one.
 fn estimate(compiled: Compiled, auctions: usize, bids: usize) -> Cost {
     let interface = compiled.interface().clone();
-    let many = |stage| interface.inputs.iter().filter(|it| it.stage == stage && !interface.is_single(it)).count();
+    let many =
+        |stage| interface.inputs.iter().filter(|it| it.stage == stage && !interface.is_single(it)).count();
     let each = |input| if interface.is_single(input) { 1 } else { bids / many(input.stage) };
     let per_input: Vec<usize> = interface.inputs.iter().map(|input| auctions * each(input)).collect();
     let engine = Engine::new(Arc::new(compiled));

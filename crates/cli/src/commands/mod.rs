@@ -18,6 +18,9 @@ macro_rules! subcommands {
 }
 
 // For the author of a rule.
+pub mod check;
+pub mod compile;
+pub mod explain;
 
 // For trying a rule on one machine.
 pub mod audit;
@@ -43,6 +46,9 @@ pub mod completions;
 
 subcommands! {
     // For the author of a rule.
+    Check => check,
+    Explain => explain,
+    Compile => compile,
 
     // For trying a rule on one machine.
     Demo => demo,

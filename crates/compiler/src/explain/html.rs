@@ -11,10 +11,12 @@ impl Explanation {
         let name = escape(&self.program);
         let legend = self.mechanisms.iter().map(|it| [chip(Some(*it)), escape(&it.describe(self.committee))]);
         let releases = self.releases.iter().map(|it| [line_link(it.line), prose(&it.to), prose(&it.text)]);
-        let variables = self.distinct_variables().map(|Variable { name, line, ty, label, mechanism, .. }| {
-            [line_link(*line), code(name), code(ty), chip(*mechanism), code(label)]
-        });
-        let anyway: String = self.public_anyway.iter().map(|fact| format!("<li>{}</li>", prose(fact))).collect();
+        let variables =
+            self.distinct_variables().map(|Variable { name, line, ty, label, mechanism, .. }| {
+                [line_link(*line), code(name), code(ty), chip(*mechanism), code(label)]
+            });
+        let anyway: String =
+            self.public_anyway.iter().map(|fact| format!("<li>{}</li>", prose(fact))).collect();
         let cost = self.cost.map_or(String::new(), |cost| format!("<h2>Estimated cost</h2><p>{cost}</p>"));
         [
             "<!doctype html><html lang=\"en\"><meta charset=\"utf-8\">".to_owned(),
@@ -27,7 +29,10 @@ impl Explanation {
             format!("<h2>The rule</h2><pre>{}</pre>", coloured(source, &self.variables)),
             table(["Mechanism", "Meaning"], legend),
             format!("<h2>The protocol</h2>{}{cost}", diagram(&self.stages)),
-            format!("<h2>Variables</h2>{}</html>\n", table(["Line", "Name", "Type", "Mechanism", "Label"], variables)),
+            format!(
+                "<h2>Variables</h2>{}</html>\n",
+                table(["Line", "Name", "Type", "Mechanism", "Label"], variables)
+            ),
         ]
         .join("\n")
     }
@@ -43,7 +48,10 @@ fn code(text: &str) -> String {
 
 /// Text in which backticks mark code.
 fn prose(text: &str) -> String {
-    text.split('`').enumerate().map(|(place, part)| if place % 2 == 1 { code(part) } else { escape(part) }).collect()
+    text.split('`')
+        .enumerate()
+        .map(|(place, part)| if place % 2 == 1 { code(part) } else { escape(part) })
+        .collect()
 }
 
 fn class(mechanism: Option<Mechanism>) -> String {
@@ -65,26 +73,43 @@ fn table<const N: usize>(head: [&str; N], rows: impl Iterator<Item = [String; N]
 
 /// A name that stands for several variables takes the colour of the one that is guarded most.
 fn coloured(source: &str, variables: &[Variable]) -> String {
-    const BY_GUARD: [Mechanism; 5] =
-        [Mechanism::Signed, Mechanism::Replicated, Mechanism::Shared, Mechanism::Local, Mechanism::Commitment];
+    const BY_GUARD: [Mechanism; 5] = [
+        Mechanism::Signed,
+        Mechanism::Replicated,
+        Mechanism::Shared,
+        Mechanism::Local,
+        Mechanism::Commitment,
+    ];
     let mut marks: BTreeMap<Span, Vec<&Variable>> = BTreeMap::new();
     for variable in variables {
         variable.mentions.iter().for_each(|&span| marks.entry(span).or_default().push(variable));
     }
     let (mut html, mut done) = (String::new(), 0);
     for (span, named) in marks.into_iter().filter(|(span, _)| span.is_authored()) {
-        let (Some(before), Some(text)) = (source.get(done..span.start as usize), source.get(span.range())) else {
+        let (Some(before), Some(text)) = (source.get(done..span.start as usize), source.get(span.range()))
+        else {
             continue;
         };
         let guard = |mechanism: &Mechanism| BY_GUARD.iter().position(|ranked| ranked == mechanism);
         let tint = class(named.iter().filter_map(|variable| variable.mechanism).max_by_key(guard));
-        let mut tips: Vec<_> = named.iter().map(|it| escape(&format!("{}: {} {}", it.name, class(it.mechanism), it.label))).collect();
+        let mut tips: Vec<_> = named
+            .iter()
+            .map(|it| escape(&format!("{}: {} {}", it.name, class(it.mechanism), it.label)))
+            .collect();
         tips.dedup();
-        html += &format!("{}<mark class=\"{tint}\" title=\"{}\">{}</mark>", escape(before), tips.join("&#10;"), escape(text));
+        html += &format!(
+            "{}<mark class=\"{tint}\" title=\"{}\">{}</mark>",
+            escape(before),
+            tips.join("&#10;"),
+            escape(text)
+        );
         done = span.end as usize;
     }
     html += &escape(&source[done..]);
-    html.lines().zip(1..).map(|(line, number)| format!("<a id=\"line-{number}\">{number}</a>{line}\n")).collect()
+    html.lines()
+        .zip(1..)
+        .map(|(line, number)| format!("<a id=\"line-{number}\">{number}</a>{line}\n"))
+        .collect()
 }
 
 /// A sequence diagram, drawn from the top down.
@@ -102,17 +127,23 @@ const MAX_CHARACTERS: usize = 48;
 
 fn diagram(stages: &[Stage]) -> String {
     let mut diagram = Diagram { body: String::new(), height: 0 };
-    diagram.boxes(&[(GIVERS, "each giver"), (COMMITTEE, "the committee"), (RECIPIENTS, "each recipient")], None);
+    diagram
+        .boxes(&[(GIVERS, "each giver"), (COMMITTEE, "the committee"), (RECIPIENTS, "each recipient")], None);
     stages.iter().for_each(|stage| diagram.stage(stage));
     let Diagram { body, height } = diagram;
-    let lifelines = [GIVERS, COMMITTEE, RECIPIENTS].map(|x| format!("<line x1=\"{x}\" x2=\"{x}\" y1=\"20\" y2=\"{height}\"/>"));
-    format!("<svg role=\"img\" aria-label=\"Sequence diagram\" viewBox=\"0 0 {WIDTH} {height}\">{}{body}</svg>", lifelines.concat())
+    let lifelines = [GIVERS, COMMITTEE, RECIPIENTS]
+        .map(|x| format!("<line x1=\"{x}\" x2=\"{x}\" y1=\"20\" y2=\"{height}\"/>"));
+    format!(
+        "<svg role=\"img\" aria-label=\"Sequence diagram\" viewBox=\"0 0 {WIDTH} {height}\">{}{body}</svg>",
+        lifelines.concat()
+    )
 }
 
 impl Diagram {
     fn stage(&mut self, stage: &Stage) {
         for input in &stage.inputs {
-            let computed: Vec<_> = input.sent.iter().filter(|sent| sent.computed_by_giver).map(|sent| &*sent.name).collect();
+            let computed: Vec<_> =
+                input.sent.iter().filter(|sent| sent.computed_by_giver).map(|sent| &*sent.name).collect();
             if !computed.is_empty() {
                 self.boxes(&[(GIVERS, &format!("computes {}", computed.join(", ")))], Some(Mechanism::Local));
             }
@@ -120,7 +151,12 @@ impl Diagram {
                 let sent = input.sent.iter().filter(|sent| sent.mechanism == mechanism);
                 let bits: u32 = sent.map(|sent| sent.bits).sum();
                 if bits > 0 {
-                    self.arrow(GIVERS, COMMITTEE, &format!("{}: {}, {bits} bits {mechanism}", input.from, input.name), mechanism);
+                    self.arrow(
+                        GIVERS,
+                        COMMITTEE,
+                        &format!("{}: {}, {bits} bits {mechanism}", input.from, input.name),
+                        mechanism,
+                    );
                 }
             }
         }
@@ -129,7 +165,12 @@ impl Diagram {
             self.boxes(&[(COMMITTEE, &format!("runs {count} {mechanism} statements"))], Some(*mechanism));
         }
         for output in &stage.outputs {
-            self.arrow(COMMITTEE, RECIPIENTS, &format!("{} to {}", output.name, output.to), Mechanism::Signed);
+            self.arrow(
+                COMMITTEE,
+                RECIPIENTS,
+                &format!("{} to {}", output.name, output.to),
+                Mechanism::Signed,
+            );
             if output.finished_by_recipient {
                 self.boxes(&[(RECIPIENTS, &format!("finishes {}", output.name))], Some(Mechanism::Local));
             }
@@ -140,7 +181,9 @@ impl Diagram {
         let tint = mechanism.map_or(String::new(), |mechanism| mechanism.to_string());
         for (x, text) in boxes {
             let (left, top, words) = (x - 140, self.height + 6, caption(*x, self.height + 26, text));
-            self.body += &format!("<g class=\"{tint}\"><rect x=\"{left}\" y=\"{top}\" width=\"280\" height=\"30\" rx=\"5\"/>{words}</g>\n");
+            self.body += &format!(
+                "<g class=\"{tint}\"><rect x=\"{left}\" y=\"{top}\" width=\"280\" height=\"30\" rx=\"5\"/>{words}</g>\n"
+            );
         }
         self.height += ROW;
     }
@@ -148,7 +191,9 @@ impl Diagram {
     fn arrow(&mut self, from: u32, to: u32, text: &str, mechanism: Mechanism) {
         let (y, words) = (self.height + 30, caption((from + to) / 2, self.height + 21, text));
         let head = format!("<polygon points=\"{to},{y} {0},{1} {0},{2}\"/>", to - 10, y - 5, y + 5);
-        self.body += &format!("<g class=\"{mechanism}\"><line x1=\"{from}\" x2=\"{to}\" y1=\"{y}\" y2=\"{y}\"/>{head}{words}</g>\n");
+        self.body += &format!(
+            "<g class=\"{mechanism}\"><line x1=\"{from}\" x2=\"{to}\" y1=\"{y}\" y2=\"{y}\"/>{head}{words}</g>\n"
+        );
         self.height += ROW;
     }
 }

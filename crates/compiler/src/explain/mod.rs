@@ -104,7 +104,8 @@ impl Split {
     pub fn explain(&self, source: Source) -> Explanation {
         let (compiled, interface) = (self.project(), &self.central.interface);
         let releases = releases::report(self, source);
-        let stages: Vec<_> = (0..interface.stages.len()).map(|stage| summarise(&compiled, stage, &releases)).collect();
+        let stages: Vec<_> =
+            (0..interface.stages.len()).map(|stage| summarise(&compiled, stage, &releases)).collect();
         let (size, faults) = (interface.committee.size(), interface.committee.faults());
         Explanation {
             program: interface.name.clone(),
@@ -152,7 +153,12 @@ impl Split {
         for step in self.choreography.stages.iter().flatten() {
             if let Action::Run(statement) = &step.action {
                 statement.visit(&mut |inner| {
-                    running.extend(inner.results.iter().chain(inner.op.body().into_iter().flat_map(|body| &body.parameters)));
+                    running.extend(
+                        inner
+                            .results
+                            .iter()
+                            .chain(inner.op.body().into_iter().flat_map(|body| &body.parameters)),
+                    );
                 });
             }
         }
@@ -197,7 +203,9 @@ fn summarise(compiled: &Compiled, stage: usize, releases: &[Release]) -> Stage {
     }
     let outputs = interface.outputs.iter().zip(&compiled.recipients);
     for (output, recipient) in outputs.filter(|(output, _)| usize::from(output.stage) == stage) {
-        let release = releases.iter().find(|release| release.kind == ReleaseKind::Output && release.what == output.name);
+        let release = releases
+            .iter()
+            .find(|release| release.kind == ReleaseKind::Output && release.what == output.name);
         summary.outputs.push(Output {
             name: output.name.clone(),
             to: release.map_or("nobody".into(), |release| release.to.clone()),
@@ -227,7 +235,8 @@ fn mechanisms_used(stages: &[Stage]) -> Vec<Mechanism> {
     for stage in stages {
         let sent = || stage.inputs.iter().flat_map(|input| &input.sent);
         used.extend(stage.statements.keys().copied().chain(sent().map(|sent| sent.mechanism)));
-        let local = sent().any(|sent| sent.computed_by_giver) || stage.outputs.iter().any(|output| output.finished_by_recipient);
+        let local = sent().any(|sent| sent.computed_by_giver)
+            || stage.outputs.iter().any(|output| output.finished_by_recipient);
         used.extend(local.then_some(Mechanism::Local));
     }
     used.into_iter().collect()

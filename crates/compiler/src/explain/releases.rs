@@ -77,7 +77,11 @@ pub fn report(split: &Split, source: Source) -> Vec<Release> {
     };
     split.central.visit(|statement| reporter.statement(statement));
     let (words, lines) = (Words::new(reporter.program, &reporter.labels), Lines::of(source));
-    reporter.gathered.iter().map(|gathered| reporter.describe(gathered, &words, lines.line(gathered.span))).collect()
+    reporter
+        .gathered
+        .iter()
+        .map(|gathered| reporter.describe(gathered, &words, lines.line(gathered.span)))
+        .collect()
 }
 
 impl Reporter<'_> {
@@ -90,7 +94,9 @@ impl Reporter<'_> {
                 let name = format!("`{}` as earlier rounds left it", self.program.state[*state].name);
                 self.secrets.insert(results[0], name);
             }
-            Op::Map { body, .. } => self.collected.extend(body.yields.iter().copied().zip(results.iter().copied())),
+            Op::Map { body, .. } => {
+                self.collected.extend(body.yields.iter().copied().zip(results.iter().copied()))
+            }
             Op::Declassify { value, to, when } => {
                 let Some(clause) = &to.read else { return };
                 let audience = self.labels.audience(self.program, clause);
@@ -114,21 +120,41 @@ impl Reporter<'_> {
         }
         self.columns.extend(columns);
         let sender = self.labels.party(statement.results[0], None);
-        let readers = columns.first().map_or_else(Formula::no_one, |&column| self.labels.of(column).readers.clone());
+        let readers =
+            columns.first().map_or_else(Formula::no_one, |&column| self.labels.of(column).readers.clone());
         let faults = self.program.interface.committee.faults();
-        let others = readers.coalitions().iter().filter(|reader| !sender.admits(reader) && usize::from(reader.operators) <= faults);
+        let others = readers
+            .coalitions()
+            .iter()
+            .filter(|reader| !sender.admits(reader) && usize::from(reader.operators) <= faults);
         let others = Formula::of(others.cloned().collect());
         if others != Formula::no_one() {
             self.gather(ReleaseKind::Input, statement, input, others, false, &[]);
         }
     }
 
-    fn gather(&mut self, kind: ReleaseKind, at: &Statement, place: usize, to: Formula, conditional: bool, values: &[Var]) {
+    fn gather(
+        &mut self,
+        kind: ReleaseKind,
+        at: &Statement,
+        place: usize,
+        to: Formula,
+        conditional: bool,
+        values: &[Var],
+    ) {
         let span = self.program.authored(at.site);
         let index = *self.places.entry((kind, span, place)).or_insert(self.gathered.len());
         if index == self.gathered.len() {
             let audience = Formula::no_one();
-            self.gathered.push(Gathered { kind, span, place, audience, conditional, values: Vec::new(), results: Vec::new() });
+            self.gathered.push(Gathered {
+                kind,
+                span,
+                place,
+                audience,
+                conditional,
+                values: Vec::new(),
+                results: Vec::new(),
+            });
         }
         let gathered = &mut self.gathered[index];
         gathered.audience = gathered.audience.or(&to);
@@ -153,8 +179,11 @@ impl Reporter<'_> {
             }
             ReleaseKind::Declassify => {
                 let what = self.name(gathered);
-                let named = what.as_ref().map_or("the value that is declassified here".into(), |what| format!("`{what}`"));
-                let text = format!("{sometimes}{to} may learn {named}.{}", self.origin(gathered, &depends_on));
+                let named = what
+                    .as_ref()
+                    .map_or("the value that is declassified here".into(), |what| format!("`{what}`"));
+                let text =
+                    format!("{sometimes}{to} may learn {named}.{}", self.origin(gathered, &depends_on));
                 (what.unwrap_or_default(), text)
             }
             ReleaseKind::Output => {
@@ -163,7 +192,10 @@ impl Reporter<'_> {
             }
             ReleaseKind::Abort => {
                 let guilty = self.program[gathered.values[0]].name.clone().unwrap_or_default();
-                (guilty, format!("{sometimes}the auction ends in an abort, and everyone learns whom it blames."))
+                (
+                    guilty,
+                    format!("{sometimes}the auction ends in an abort, and everyone learns whom it blames."),
+                )
             }
         };
         Release { kind, line, what, to, conditional, depends_on, text: capitalised(text) }
@@ -172,28 +204,45 @@ impl Reporter<'_> {
     fn depends_on(&self, values: &[Var]) -> Vec<String> {
         let behind = self.labels.secrets_behind(values);
         let mut seen = BTreeSet::new();
-        behind.iter().filter_map(|var| self.secrets.get(var)).filter(|name| seen.insert(*name)).cloned().collect()
+        behind
+            .iter()
+            .filter_map(|var| self.secrets.get(var))
+            .filter(|name| seen.insert(*name))
+            .cloned()
+            .collect()
     }
 
     /// Says so plainly if what is released is a bid itself.
     fn origin(&self, gathered: &Gathered, depends_on: &[String]) -> String {
-        let is_raw = |column: &&Var| gathered.values.iter().any(|&value| self.labels.are_copies(value, **column));
-        let raw: Vec<String> = self.columns.iter().filter(is_raw).map(|column| self.secrets[column].clone()).collect();
+        let is_raw =
+            |column: &&Var| gathered.values.iter().any(|&value| self.labels.are_copies(value, **column));
+        let raw: Vec<String> =
+            self.columns.iter().filter(is_raw).map(|column| self.secrets[column].clone()).collect();
         match (&raw[..], depends_on) {
             (_, []) => " It depends on no secret.".into(),
             ([], _) => format!(" It is worked out from {}.", listed(depends_on)),
-            _ if raw.len() >= depends_on.len() => format!(" That is {}, exactly as it was sent.", listed(&raw)),
-            _ => format!(" It is worked out from {}, and holds {} exactly as it was sent.", listed(depends_on), listed(&raw)),
+            _ if raw.len() >= depends_on.len() => {
+                format!(" That is {}, exactly as it was sent.", listed(&raw))
+            }
+            _ => format!(
+                " It is worked out from {}, and holds {} exactly as it was sent.",
+                listed(depends_on),
+                listed(&raw)
+            ),
         }
     }
 
     /// The names of the results, or else of the values, without their fields.
     fn name(&self, gathered: &Gathered) -> Option<String> {
         let names = |vars: &[Var]| {
-            let outermost = |&var: &Var| std::iter::successors(Some(var), |var| self.collected.get(var).copied());
-            let paths = vars.iter().filter_map(|var| outermost(var).find_map(|var| self.program[var].name.as_deref()));
+            let outermost =
+                |&var: &Var| std::iter::successors(Some(var), |var| self.collected.get(var).copied());
+            let paths = vars
+                .iter()
+                .filter_map(|var| outermost(var).find_map(|var| self.program[var].name.as_deref()));
             let paths: BTreeSet<&str> = paths.collect();
-            let roots: BTreeSet<&str> = paths.iter().filter_map(|path| path.split(['.', '[', '?']).next()).collect();
+            let roots: BTreeSet<&str> =
+                paths.iter().filter_map(|path| path.split(['.', '[', '?']).next()).collect();
             Vec::from_iter(if paths.len() == 1 { paths } else { roots }).join("`, `")
         };
         [names(&gathered.results), names(&gathered.values)].into_iter().find(|name| !name.is_empty())
@@ -202,7 +251,8 @@ impl Reporter<'_> {
 
 pub fn public_anyway(interface: &Interface) -> Vec<String> {
     let mut facts = vec![
-        "Who sent a bid, for which auction, slot and version, when, and whether it is a withdrawal.".to_owned(),
+        "Who sent a bid, for which auction, slot and version, when, and whether it is a withdrawal."
+            .to_owned(),
         "Who is handed a private output, and how long it is.".to_owned(),
         "Who signed two versions of one bid.".to_owned(),
         "Whatever follows from these and from what is released above.".to_owned(),

@@ -18,7 +18,9 @@ impl Explanation {
     /// One of each set of variables that look alike, as those of a function that is called twice may.
     pub(super) fn distinct_variables(&self) -> impl Iterator<Item = &Variable> {
         let mut seen = BTreeSet::new();
-        self.variables.iter().filter(move |it| seen.insert((it.line, &it.name, &it.ty, &it.label, it.mechanism)))
+        self.variables
+            .iter()
+            .filter(move |it| seen.insert((it.line, &it.name, &it.ty, &it.label, it.mechanism)))
     }
 }
 

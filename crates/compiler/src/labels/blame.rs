@@ -9,7 +9,7 @@ use super::{
     written::Half,
 };
 use bulkhead_language::{
-    Diagnostic,
+    Diagnostic, Span,
     ir::{Program, Var},
 };
 use std::collections::{BTreeMap, VecDeque};
@@ -62,8 +62,17 @@ impl Chain {
     fn decision(&self, program: &Program) -> Option<Var> {
         let variable = |node: Node| program.variables.get(node);
         let authored = |node| variable(node).is_some_and(|found| program[found.site].span.is_authored());
-        let step = self.steps.windows(2).find(|pair| pair[1].1 && authored(pair[1].0) && authored(pair[0].0))?;
+        let step =
+            self.steps.windows(2).find(|pair| pair[1].1 && authored(pair[1].0) && authored(pair[0].0))?;
         Some(Var(step[0].0 as u32))
+    }
+
+    /// The first call on the way of a function that the author wrote.
+    fn call(&self, program: &Program) -> Option<Span> {
+        let sites = self.steps.iter().filter_map(|&(node, _)| Some(program.variables.get(node)?.site));
+        let mut calls = sites
+            .filter_map(|site| program.call_chain(site).filter(|span| span.is_authored()).skip(1).last());
+        calls.next()
     }
 
     /// What to call the source.
@@ -86,10 +95,14 @@ impl Chain {
             };
             error = error.related(program.authored(variable.site), text);
         }
-        if let Some(condition) = self.decision(program) {
-            let span = program.authored(program[condition].site);
-            if error.related.iter().chain([&error.primary]).all(|mark| mark.span != span) {
-                error = error.related(span, "it decides this choice");
+        let decision = self.decision(program).map(|condition| program.authored(program[condition].site));
+        for (span, text) in
+            [(decision, "it decides this choice"), (self.call(program), "it passes through this call")]
+        {
+            let is_new =
+                |span: &Span| error.related.iter().chain([&error.primary]).all(|mark| mark.span != *span);
+            if let Some(span) = span.filter(is_new) {
+                error = error.related(span, text);
             }
         }
         match self.names(program).as_slice() {
@@ -101,9 +114,7 @@ impl Chain {
     fn names(&self, program: &Program) -> Vec<String> {
         let mut names: Vec<String> = Vec::new();
         for &(node, _) in &self.steps {
-            let call = program.variables.get(node).filter(|_| name(program, node).is_some());
-            let within = call.is_some_and(|variable| program[variable.site].caller.is_some());
-            let shown = name(program, node).map(|name| format!("`{name}`{}", if within { " (in a call)" } else { "" }));
+            let shown = name(program, node).map(|name| format!("`{name}`"));
             names.extend(shown.filter(|shown| names.last() != Some(shown)));
         }
         if names.len() > MAX_NAMES {

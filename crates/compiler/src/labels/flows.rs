@@ -84,7 +84,8 @@ impl Labels {
 
     /// The secrets that reach these variables without having been released to everyone on the way.
     pub fn secrets_behind(&self, vars: &[Var]) -> BTreeSet<Var> {
-        let (mut seen, mut wanted) = (BTreeSet::new(), vars.iter().map(|var| var.index()).collect::<Vec<_>>());
+        let (mut seen, mut wanted) =
+            (BTreeSet::new(), vars.iter().map(|var| var.index()).collect::<Vec<_>>());
         while let Some(node) = wanted.pop() {
             if !self.solution[node].is_public() && seen.insert(node) {
                 wanted.extend(self.incoming[node].iter().map(|&flow| self.flows[flow].from));
@@ -105,10 +106,9 @@ impl Labels {
 
     /// The party in a variable, or in each row of it, wherever `when` holds.
     pub fn party(&mut self, party: Var, when: Option<Var>) -> Formula {
-        let party = self.parties.name(party);
-        let conditions = when.map(|when| self.parties.implied(self.parties.name(when))).unwrap_or_default();
-        let aliases = conditions.into_iter().map(Some).chain([None]);
-        Formula::coalition(aliases.map(|when| Member::This(self.parties.principal(party, when))).collect())
+        let identities =
+            self.parties.identities(self.parties.name(party), when.map(|when| self.parties.name(when)));
+        Formula::coalition(identities.into_iter().map(Member::This).collect())
     }
 
     /// The party in the row of `parties` that a body is running on. The body is known by any of its parameters.
@@ -146,7 +146,9 @@ impl Labels {
         let reader = |party: Principal| party.role.map_or_else(Formula::no_one, Formula::every);
         let corrupter = |party: Principal| party.role.map_or_else(Formula::anyone, Formula::any);
         Label {
-            readers: label.readers.substitute(|party| renamed[&party].clone().unwrap_or_else(|| reader(party))),
+            readers: label
+                .readers
+                .substitute(|party| renamed[&party].clone().unwrap_or_else(|| reader(party))),
             corrupters: label
                 .corrupters
                 .substitute(|party| renamed[&party].clone().unwrap_or_else(|| corrupter(party))),
@@ -253,7 +255,8 @@ impl Labels {
     fn reorder(&mut self, keys: &[Var], lists: &[Var], results: &[Var]) {
         for (list, result) in lists.iter().zip(results) {
             self.pass(&[*list], &[*result], Crossing::Reorder(results[0]));
-            keys.iter().for_each(|key| self.add(key.index(), result.index(), Change::Cross(Crossing::Mix), true));
+            keys.iter()
+                .for_each(|key| self.add(key.index(), result.index(), Change::Cross(Crossing::Mix), true));
         }
     }
 

@@ -193,7 +193,10 @@ mod tests {
     /// A formula's meaning is the set of corruptions that satisfy it: 16 sets of bidders by 5 counts.
     fn formula_and_meaning() -> impl Strategy<Value = (Formula, u128)> {
         let meaning = |holds: &dyn Fn(u32, u8) -> bool| {
-            (0..80).filter(|world| holds(world % 16, (world / 16) as u8)).map(|world| 1 << world).sum::<u128>()
+            (0..80)
+                .filter(|world| holds(world % 16, (world / 16) as u8))
+                .map(|world| 1 << world)
+                .sum::<u128>()
         };
         let mut leaves = vec![
             (Formula::no_one(), 0),

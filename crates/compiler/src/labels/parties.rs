@@ -17,8 +17,9 @@ use bulkhead_language::{
 use bulkhead_primitives::Party;
 use std::collections::BTreeMap;
 
-/// How far a condition is taken apart, in search of the conditions that it implies.
-const MAX_CONJUNCTS: usize = 256;
+/// How far facts are followed. Stopping early can only get a safe program refused.
+const MAX_CONJUNCTS: usize = 32;
+const MAX_EQUALS: usize = 4;
 
 /// A body, known by its first parameter.
 pub type Scope = Var;
@@ -43,6 +44,15 @@ struct Entry {
     /// The body outside which it means nothing.
     scope: Option<Scope>,
     role: Option<u8>,
+}
+
+/// What is known of a name, row by row.
+#[derive(Debug, Clone, Copy)]
+enum Fact {
+    /// It holds only if these two do.
+    Both(Name, Name),
+    /// It is the first wherever the second holds.
+    EqualWhere(Name, Name),
 }
 
 /// What becomes of names as a value moves.
@@ -70,7 +80,7 @@ pub struct Parties {
     /// What a name is called after the body, `Sort` or `Group` that is known by this variable.
     successors: BTreeMap<(Var, Name), Name>,
     bodies: BTreeMap<Var, Scope>,
-    conjuncts: BTreeMap<Name, [Name; 2]>,
+    facts: BTreeMap<Name, Fact>,
     /// The lists of groups (depth 2) and the groups (depth 1). No group is empty.
     groups: BTreeMap<Var, u8>,
     /// A principal is a party, and perhaps a condition without which it is nobody.
@@ -132,16 +142,48 @@ impl Parties {
         (!interface.roles[usize::from(role)].family).then(|| self.constant(interface, word))
     }
 
+    /// All the principals that a party is known to be wherever a condition holds.
+    pub fn identities(&mut self, party: Name, when: Option<Name>) -> Vec<Principal> {
+        let conditions = self.implied(when);
+        let names = std::iter::successors(Some(party), |name| match self.facts.get(name) {
+            Some(&Fact::EqualWhere(other, condition)) if conditions.contains(&condition) => Some(other),
+            _ => None,
+        });
+        let mut identities = Vec::new();
+        for name in names.take(MAX_EQUALS).collect::<Vec<_>>() {
+            let whens = conditions.iter().copied().map(Some).chain([None]);
+            identities.extend(whens.map(|when| self.principal(name, when)));
+        }
+        identities
+    }
+
     /// Conditions that hold whenever this one does, itself among them.
-    pub fn implied(&self, condition: Name) -> Vec<Name> {
-        let mut implied = vec![condition];
+    fn implied(&self, condition: Option<Name>) -> Vec<Name> {
+        let mut implied = Vec::from_iter(condition);
         let mut next = 0;
         while next < implied.len() && implied.len() < MAX_CONJUNCTS {
-            let parts = self.conjuncts.get(&implied[next]).into_iter().flatten();
-            implied.extend(parts.filter(|part| !implied.contains(part)).collect::<Vec<_>>());
+            if let Some(&Fact::Both(left, right)) = self.facts.get(&implied[next]) {
+                implied.extend(
+                    [left, right].into_iter().filter(|part| !implied.contains(part)).collect::<Vec<_>>(),
+                );
+            }
             next += 1;
         }
         implied
+    }
+
+    /// What is known of a name holds of its successor too, if the names in it have successors.
+    fn pass_on_fact(&mut self, from: Name, to: Name, crossing: Crossing) -> Option<()> {
+        let fact = match *self.facts.get(&from)? {
+            Fact::Both(left, right) => {
+                Fact::Both(self.cross_name(left, crossing)?, self.cross_name(right, crossing)?)
+            }
+            Fact::EqualWhere(other, condition) => {
+                Fact::EqualWhere(self.cross_name(other, crossing)?, self.cross_name(condition, crossing)?)
+            }
+        };
+        self.facts.entry(to).or_insert(fact);
+        Some(())
     }
 
     /// What a principal is called on the far side, if it still has a name there.
@@ -216,7 +258,9 @@ impl Parties {
         let same = match op {
             Op::Constant(word) => Some(self.constant(&program.interface, *word)),
             Op::Parameter(word) => Some(self.parameter(&program.interface, *word)),
-            Op::Annotate { value, .. } | Op::Endorse { value, .. } => Some(self.name(*value)),
+            Op::Annotate { value, .. }
+            | Op::Endorse { value, .. }
+            | Op::Declassify { value, when: None, .. } => Some(self.name(*value)),
             Op::Index { list, index } if self.is_first_of_group(*list, *index) => Some(self.name(*list)),
             Op::Input { input, .. } => {
                 self.own_names(program, &results[1..], scope);
@@ -242,10 +286,21 @@ impl Parties {
             Some(name) => self.of_variable[results[0].index()] = name,
             None => self.own_names(program, results, scope),
         }
-        if let Op::Binary(Binary::And, left, right) = *op
-            && program[left].ty.scalar == Scalar::Bool
-        {
-            self.conjuncts.insert(self.name(results[0]), [self.name(left), self.name(right)]);
+        if let Some(fact) = self.fact(program, op) {
+            self.facts.insert(self.name(results[0]), fact);
+        }
+    }
+
+    fn fact(&self, program: &Program, op: &Op) -> Option<Fact> {
+        match *op {
+            Op::Binary(Binary::And, left, right) if program[left].ty.scalar == Scalar::Bool => {
+                Some(Fact::Both(self.name(left), self.name(right)))
+            }
+            Op::Declassify { value, when: Some(condition), .. }
+            | Op::Select { condition, then: value, .. } => {
+                Some(Fact::EqualWhere(self.name(value), self.name(condition)))
+            }
+            _ => None,
         }
     }
 
@@ -275,6 +330,7 @@ impl Parties {
         for (&list, &row) in lists.iter().zip(rows) {
             if let Some(name) = self.cross_name(self.name(list), Crossing::Enter(scope)) {
                 self.of_variable[row.index()] = name;
+                self.pass_on_fact(self.name(list), name, Crossing::Enter(scope));
             }
             if self.groups.get(&list) == Some(&2) {
                 self.groups.insert(row, 1);
@@ -295,10 +351,20 @@ impl Parties {
             self.successors.entry((inner, name)).or_insert(collected);
             self.of_variable[result.index()] = collected;
         }
+        for (&yielded, &result) in body.yields.iter().zip(results) {
+            self.pass_on_fact(self.name(yielded), self.name(result), Crossing::Collect(inner));
+        }
     }
 
     /// A list that is also among `keys` is the same throughout each group.
-    fn reorder(&mut self, program: &Program, keys: &[Var], lists: &[Var], results: &[Var], at: Option<Scope>) {
+    fn reorder(
+        &mut self,
+        program: &Program,
+        keys: &[Var],
+        lists: &[Var],
+        results: &[Var],
+        at: Option<Scope>,
+    ) {
         for (&list, &result) in lists.iter().zip(results) {
             let name = self.name(list);
             let is_key = keys.iter().any(|&key| self.name(key) == name);
@@ -308,6 +374,9 @@ impl Parties {
                 .unwrap_or_else(|| self.variable(result, depth, at, self.entry(name).role));
             self.successors.insert((results[0], name), moved);
             self.of_variable[result.index()] = moved;
+        }
+        for (&list, &result) in lists.iter().zip(results).filter(|_| keys.is_empty()) {
+            self.pass_on_fact(self.name(list), self.name(result), Crossing::Reorder(results[0]));
         }
     }
 }

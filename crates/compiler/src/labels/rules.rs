@@ -118,7 +118,9 @@ impl Rules<'_> {
             self.refuse(
                 Diagnostic::new("untrusted", clause.span, format!("`{name}` is whatever its sender chooses"))
                     .here("so nobody else can trust it yet")
-                    .help("write `trust: sender`, and `endorse` the input where everyone accepts it as given"),
+                    .help(
+                        "write `trust: sender`, and `endorse` the input where everyone accepts it as given",
+                    ),
             );
         }
     }
@@ -143,9 +145,10 @@ impl Rules<'_> {
         if let Some(clause) = &to.read {
             let readers = self.labels.clause(self.program, clause, Half::Read);
             if let Some(Failure { chain, source, culprit }) = self.unreadable(value, &readers) {
-                let error = Diagnostic::new("endorse-changes-readers", clause.span, "`endorse` cannot add readers")
-                    .here(format!("{culprit} would learn {source}"))
-                    .help("leave out `read`, and release the endorsed value with `declassify`");
+                let error =
+                    Diagnostic::new("endorse-changes-readers", clause.span, "`endorse` cannot add readers")
+                        .here(format!("{culprit} would learn {source}"))
+                        .help("leave out `read`, and release the endorsed value with `declassify`");
                 self.refuse_with(error, &chain);
             }
         }
@@ -153,7 +156,8 @@ impl Rules<'_> {
         self.harden(value, clause);
         let still = self.labels.clause(self.program, clause, Half::Trust);
         let corrupters = self.labels.of(value).corrupters.coalitions().iter();
-        let vouching = Formula::of(corrupters.filter(|corrupter| !still.admits(corrupter)).cloned().collect());
+        let vouching =
+            Formula::of(corrupters.filter(|corrupter| !still.admits(corrupter)).cloned().collect());
         for seen in [value].into_iter().chain(when) {
             if let Some(Failure { chain, source, culprit }) = self.unreadable(seen, &vouching) {
                 let message = format!("{culprit} would vouch for what it cannot read");
@@ -172,18 +176,25 @@ impl Rules<'_> {
             self.harden(value, clause);
             let corrupters = self.labels.clause(self.program, clause, Half::Trust);
             if let Some(Failure { chain, source, culprit }) = self.corruptible(value, &corrupters) {
-                let error = Diagnostic::new("declassify-changes-trust", clause.span, "`declassify` cannot add trust")
-                    .here(format!("{culprit} can sway it, through {source}"))
-                    .help("leave out `trust`, and `endorse` the input before it is used");
+                let error =
+                    Diagnostic::new("declassify-changes-trust", clause.span, "`declassify` cannot add trust")
+                        .here(format!("{culprit} can sway it, through {source}"))
+                        .help("leave out `trust`, and `endorse` the input before it is used");
                 self.refuse_with(error, &chain);
             }
         }
         let Some(clause) = &to.read else { return };
         let audience = self.labels.clause(self.program, clause, Half::Read);
-        if let Some(Failure { chain, source, culprit }) = when.and_then(|when| self.unreadable(when, &audience)) {
-            let error = Diagnostic::new("implicit-flow", self.at, format!("{culprit} would learn of {source}"))
-                .here("whether this is released depends on it")
-                .help("release the condition first, or choose under it and `declassify` the choice afterwards");
+        if let Some(Failure { chain, source, culprit }) =
+            when.and_then(|when| self.unreadable(when, &audience))
+        {
+            let error = Diagnostic::new(
+                "implicit-flow",
+                self.at,
+                format!("{culprit} would learn of {source}"),
+            )
+            .here("whether this is released depends on it")
+            .help("release the condition first, or choose under it and `declassify` the choice afterwards");
             self.refuse_with(error, &chain);
         }
         for steering in [value].into_iter().chain(when) {
@@ -193,19 +204,33 @@ impl Rules<'_> {
                 .filter(|&corrupter| Formula::of(vec![corrupter.clone()]).and(&audience).implies(readers));
             let harmless = Formula::of(harmless.cloned().collect()).or(&self.labels.least.corrupters);
             if let Some(Failure { chain, source, culprit }) = self.corruptible(steering, &harmless) {
-                let error = Diagnostic::new("steered-release", self.at, format!("{culprit} can steer this release"))
-                    .here(format!("by its choice of {source}, it picks what is revealed of a secret"))
-                    .help(format!("if any {source} is fair play, `endorse` it to {{trust: all}} before it is used"));
+                let error =
+                    Diagnostic::new("steered-release", self.at, format!("{culprit} can steer this release"))
+                        .here(format!("by its choice of {source}, it picks what is revealed of a secret"))
+                        .help(format!(
+                            "if any {source} is fair play, `endorse` it to {{trust: all}} before it is used"
+                        ));
                 self.refuse_with(error, &chain);
             }
         }
     }
 
-    fn output(&mut self, output: usize, to: Option<Var>, when: Option<Var>, values: &[Var], trust: Option<&Clause>) {
+    fn output(
+        &mut self,
+        output: usize,
+        to: Option<Var>,
+        when: Option<Var>,
+        values: &[Var],
+        trust: Option<&Clause>,
+    ) {
         let name = &self.program.interface.outputs[output].name;
         for chooser in to.into_iter().chain(when) {
-            self.public(chooser, "secret-recipient", &format!("who gets `{name}`"),
-                "release that first; to keep it secret, give every member an optional output instead");
+            self.public(
+                chooser,
+                "secret-recipient",
+                &format!("who gets `{name}`"),
+                "release that first; to keep it secret, give every member an optional output instead",
+            );
         }
         let audience = to.map_or_else(Formula::anyone, |to| self.labels.party(to, when));
         let corrupters = match trust {
@@ -233,20 +258,34 @@ impl Rules<'_> {
     fn abort(&mut self, guilty: Var, when: Option<Var>) {
         let itself = self.labels.party(guilty, when).or(&self.labels.least.corrupters);
         for cause in when.into_iter().chain([guilty]) {
-            self.public(cause, "secret-abort", "whether the auction aborts, and who is named",
-                "`declassify` the condition if it may be known, or treat a bad bid as no bid");
+            self.public(
+                cause,
+                "secret-abort",
+                "whether the auction aborts, and who is named",
+                "`declassify` the condition if it may be known, or treat a bad bid as no bid",
+            );
             if let Some(Failure { chain, source, culprit }) = self.corruptible(cause, &itself) {
-                let error = Diagnostic::new("false-blame", self.at, format!("{culprit} can have another party blamed"))
-                    .here(format!("{source} decides this abort"))
-                    .help("let an abort depend only on trusted values and on the input of the party that it names");
+                let error = Diagnostic::new(
+                    "false-blame",
+                    self.at,
+                    format!("{culprit} can have another party blamed"),
+                )
+                .here(format!("{source} decides this abort"))
+                .help(
+                    "let an abort depend only on trusted values and on the input of the party that it names",
+                );
                 self.refuse_with(error, &chain);
             }
         }
     }
 
     fn decides_length(&mut self, value: Var, kind: &str, what: &str) {
-        self.public(value, &format!("secret-{kind}"), what,
-            "`declassify` it first, or go over a public bound and choose inside by the secret");
+        self.public(
+            value,
+            &format!("secret-{kind}"),
+            what,
+            "`declassify` it first, or go over a public bound and choose inside by the secret",
+        );
         self.trusted(value, &format!("untrusted-{kind}"), what);
     }
 
@@ -258,13 +297,18 @@ impl Rules<'_> {
     /// A label may name only a party that everyone knows and that nobody could have planted.
     fn clause_is_well_formed(&mut self, clause: &Clause, half: Half, sender: Option<Var>) {
         if written::meaning(&mut self.labels.parties, &self.program.interface, clause, half).is_none() {
-            let error = Diagnostic::new("label-too-long", clause.span, "this label names too many coalitions");
+            let error =
+                Diagnostic::new("label-too-long", clause.span, "this label names too many coalitions");
             self.refuse(error.help("name a role in place of its members"));
         }
         let statement = std::mem::replace(&mut self.at, clause.span);
         for named in named_variables(&clause.who).into_iter().filter(|&named| Some(named) != sender) {
-            self.public(named, "secret-recipient", "whom this label names",
-                "release that first; to keep it secret, give every member an optional output instead");
+            self.public(
+                named,
+                "secret-recipient",
+                "whom this label names",
+                "release that first; to keep it secret, give every member an optional output instead",
+            );
             self.trusted(named, "untrusted-recipient", "whom this label names");
         }
         self.at = statement;

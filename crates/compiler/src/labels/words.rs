@@ -22,7 +22,10 @@ impl<'a> Words<'a> {
         let mut words = Self { program, names: BTreeMap::new(), senders: BTreeSet::new() };
         for (index, variable) in program.variables.iter().enumerate() {
             if let Some(name) = &variable.name {
-                words.names.entry(labels.parties.origin(labels.parties.name(Var(index as u32)))).or_insert(name);
+                words
+                    .names
+                    .entry(labels.parties.origin(labels.parties.name(Var(index as u32))))
+                    .or_insert(name);
             }
         }
         program.visit(|statement| {
@@ -35,7 +38,8 @@ impl<'a> Words<'a> {
 
     /// `{read: shipper | winner, trust: all}`. `all of Carrier` is the whole family, and only together.
     pub fn label(&self, labels: &Labels, label: &Label) -> String {
-        let (read, trust) = (self.read_clause(labels, &label.readers), self.trust_clause(labels, &label.corrupters));
+        let (read, trust) =
+            (self.read_clause(labels, &label.readers), self.trust_clause(labels, &label.corrupters));
         format!("{{read: {read}, trust: {trust}}}")
     }
 
@@ -86,7 +90,7 @@ impl<'a> Words<'a> {
         let members = coalition.members.iter().map(|member| match *member {
             Member::This(party) => match self.party(labels, party).as_str() {
                 "sender" => "the bid's sender".into(),
-                UNNAMED => UNNAMED.into(),
+                "each" => "each row's own party".into(),
                 name => format!("`{name}`"),
             },
             Member::Any(role) => format!("any {}", self.role(role)),
@@ -118,12 +122,10 @@ impl<'a> Words<'a> {
                 _ => self.program.interface.party_name(Party::from_word(word)),
             },
             (_, Some(name)) => (*name).into(),
-            (_, None) => UNNAMED.into(),
+            (_, None) => "each".into(),
         }
     }
 }
-
-const UNNAMED: &str = "the row's party";
 
 fn distinct(all: impl Iterator<Item = String>) -> Vec<String> {
     let mut seen = BTreeSet::new();

@@ -3,10 +3,7 @@
 //! The program declares once how many operators it tolerates. Every clause concedes to any more than that,
 //! unless it says `despite`.
 
-use super::{
-    formula::Formula,
-    parties::Parties,
-};
+use super::{formula::Formula, parties::Parties};
 use bulkhead_language::{
     interface::Interface,
     ir::{Clause, Principal},

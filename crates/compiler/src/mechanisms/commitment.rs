@@ -37,6 +37,7 @@ impl Scheme for Commitment {
     }
 
     fn describe(&self, _: Committee) -> String {
-        "fixed by a hash when it is sent, and opened after the close; no number of operators can alter it".into()
+        "fixed by a hash when it is sent, and opened after the close; no number of operators can alter it"
+            .into()
     }
 }

@@ -27,6 +27,9 @@ impl Scheme for Replicated {
     }
 
     fn describe(&self, committee: Committee) -> String {
-        format!("computed in the clear by every operator; it takes {} of them to alter it", committee.witnesses())
+        format!(
+            "computed in the clear by every operator; it takes {} of them to alter it",
+            committee.witnesses()
+        )
     }
 }

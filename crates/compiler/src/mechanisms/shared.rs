@@ -44,7 +44,10 @@ impl Scheme for Shared {
     }
 
     fn describe(&self, committee: Committee) -> String {
-        format!("held and computed in shares; it takes {} operators together to read or alter it", committee.witnesses())
+        format!(
+            "held and computed in shares; it takes {} operators together to read or alter it",
+            committee.witnesses()
+        )
     }
 }
 
@@ -52,7 +55,9 @@ fn and_gates(Work { program, statement, rows, is_secret }: Work) -> u64 {
     let bits = |var: Var| u64::from(program[var].ty.scalar.bits());
     let width = |vars: &[Var]| vars.iter().map(|&var| bits(var)).sum::<u64>();
     match &statement.op {
-        Op::Binary(binary, left, right) => binary_gates(*binary, bits(*left), is_secret(*left), is_secret(*right)),
+        Op::Binary(binary, left, right) => {
+            binary_gates(*binary, bits(*left), is_secret(*left), is_secret(*right))
+        }
         Op::Equal(left, _) => bits(*left),
         Op::Less(pairs) => pairs.iter().map(|&(left, _)| bits(left)).sum(),
         Op::Select { condition, then, .. } if is_secret(*condition) => bits(*then),

@@ -30,6 +30,9 @@ impl Scheme for Signed {
     }
 
     fn describe(&self, committee: Committee) -> String {
-        format!("relayed under the signature of its sender, or for a result, of {} operators", committee.quorum())
+        format!(
+            "relayed under the signature of its sender, or for a result, of {} operators",
+            committee.quorum()
+        )
     }
 }

@@ -24,7 +24,10 @@ use std::collections::{BTreeMap, BTreeSet};
 enum Reach {
     Everyone,
     /// The giver of one bid: of a single input, or of the row that the body with this first row is running on.
-    Giver { input: usize, body: Option<Var> },
+    Giver {
+        input: usize,
+        body: Option<Var>,
+    },
 }
 
 /// A statement that some giver could run, or a column of a bid as it is given.
@@ -68,7 +71,8 @@ pub fn split(draft: &mut Draft, labels: &mut Labels) -> Result<Vec<Block>, Vec<D
     let mut programs = Vec::new();
     let mut rewiring = Rewiring::default();
     for input in 0..draft.program.interface.inputs.len() {
-        let own: Vec<Var> = sent.iter().copied().filter(|var| survey.piece(*var).input == Some(input)).collect();
+        let own: Vec<Var> =
+            sent.iter().copied().filter(|var| survey.piece(*var).input == Some(input)).collect();
         programs.push(survey.program(draft, input, &own));
         own.iter().for_each(|&var| rewiring.send(draft, &survey, input, var, &carriers[&var]));
     }
@@ -122,7 +126,13 @@ impl Survey {
             };
             let reads = reads.into_iter().map(|var| self.source(var)).collect();
             self.reach.extend(results.iter().map(|&result| (result, reach)));
-            return self.add(Piece { input, body, statement: Some(statement.clone()), results: results.clone(), reads });
+            return self.add(Piece {
+                input,
+                body,
+                statement: Some(statement.clone()),
+                results: results.clone(),
+                reads,
+            });
         }
         match op {
             Op::Length(list) if self.per_bid.contains_key(list) => {}
@@ -147,7 +157,13 @@ impl Survey {
             } else {
                 self.per_bid.insert(column, input);
             }
-            self.add(Piece { input: Some(input), body: None, statement: None, results: vec![column], reads: Vec::new() });
+            self.add(Piece {
+                input: Some(input),
+                body: None,
+                statement: None,
+                results: vec![column],
+                reads: Vec::new(),
+            });
         }
     }
 
@@ -202,7 +218,11 @@ impl Survey {
 
     /// The cheapest way to send each value that may be sent. It is an error if the committee needs something
     /// that can neither be sent nor be computed from what can.
-    fn carriers(&self, draft: &Draft, labels: &mut Labels) -> Result<BTreeMap<Var, Carrier>, Vec<Diagnostic>> {
+    fn carriers(
+        &self,
+        draft: &Draft,
+        labels: &mut Labels,
+    ) -> Result<BTreeMap<Var, Carrier>, Vec<Diagnostic>> {
         let mut carriers = BTreeMap::new();
         let mut hardening: BTreeMap<Var, Clause> = BTreeMap::new();
         // For a value that cannot reach the committee, the column that is to blame.
@@ -216,7 +236,8 @@ impl Survey {
             };
             for &var in piece.results.iter().filter(|&&var| !self.is_header(var)) {
                 let inherited = piece.reads.iter().filter_map(|read| hardening.get(read));
-                let clause = inherited.chain(labels.hardening(var)).max_by_key(|clause| clause.despite).cloned();
+                let clause =
+                    inherited.chain(labels.hardening(var)).max_by_key(|clause| clause.despite).cloned();
                 let demand = demand(&draft.demand(var).label, &giver, clause.as_ref());
                 hardening.extend(clause.map(|clause| (var, clause)));
                 if let Some(carrier) = self.carrier(draft, var, demand) {
@@ -229,7 +250,8 @@ impl Survey {
             }
         }
         let columns = self.needed.iter().filter_map(|var| stuck.get(var));
-        let mut errors: Vec<_> = columns.map(|&column| unsendable(draft, column, hardening.get(&column))).collect();
+        let mut errors: Vec<_> =
+            columns.map(|&column| unsendable(draft, column, hardening.get(&column))).collect();
         errors.dedup_by_key(|error| error.primary.span);
         if errors.is_empty() { Ok(carriers) } else { Err(errors) }
     }
@@ -257,7 +279,10 @@ impl Survey {
         let is_bid = |var: &Var| self.piece(*var).input.is_some() && !self.is_header(*var);
         let mut cut = Cut::new();
         for (place, piece) in self.pieces.iter().enumerate().filter(|(_, piece)| is_bid(&piece.results[0])) {
-            let bids = piece.input.map(|input| self.inputs[&input][0]).filter(|list| self.per_bid.contains_key(list));
+            let bids = piece
+                .input
+                .map(|input| self.inputs[&input][0])
+                .filter(|list| self.per_bid.contains_key(list));
             let bids = bids.map_or(1, |senders| sizes.rows(senders));
             let computing = piece.statement.as_ref().map(|statement| draft.committee_cost(statement, &sizes));
             cut.cost_if_far(End::Made(place), computing);
@@ -267,13 +292,15 @@ impl Survey {
             for &var in &piece.results {
                 // A naive bidder computes only what there is no other way to send.
                 let shunned = draft.options.naive && piece.statement.is_some();
-                let sending = carriers.get(&var).map(|carrier| if shunned { Cost::MAX } else { carrier.cost * bids });
+                let sending =
+                    carriers.get(&var).map(|carrier| if shunned { Cost::MAX } else { carrier.cost * bids });
                 cut.cost_if_split(End::Made(place), End::Used(var), sending);
             }
         }
         self.needed.iter().filter(|var| is_bid(var)).for_each(|&var| cut.cost_if_near(End::Used(var), None));
         let near = cut.near_side();
-        let is_sent = |var: &Var| near.contains(&End::Made(self.piece_of[var])) && !near.contains(&End::Used(*var));
+        let is_sent =
+            |var: &Var| near.contains(&End::Made(self.piece_of[var])) && !near.contains(&End::Used(*var));
         carriers.keys().copied().filter(is_sent).collect()
     }
 
@@ -286,7 +313,8 @@ impl Survey {
                 wanted.extend(&self.piece(var).reads);
             }
         }
-        let statements: Vec<_> = places.iter().filter_map(|&place| self.pieces[place].statement.clone()).collect();
+        let statements: Vec<_> =
+            places.iter().filter_map(|&place| self.pieces[place].statement.clone()).collect();
         statements.iter().for_each(|top| top.visit(&mut |inner| draft.fates.local.extend(&inner.results)));
         let columns: Vec<_> = self.inputs[&input].iter().map(|&column| (column, 0)).collect();
         let used = self.inputs[&input][2..].iter().filter(|column| places.contains(&self.piece_of[column]));

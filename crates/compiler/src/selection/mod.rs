@@ -91,7 +91,12 @@ impl Draft {
     fn cost(&self, mechanism: Mechanism, statement: &Statement, sizes: &Sizes) -> Cost {
         let is_secret = |var| self.is_secret(var);
         let rows = statement.op.operands().first().map_or(1, |&list| sizes.rows(list));
-        let once = mechanism.scheme().compute(Work { program: &self.program, statement, rows, is_secret: &is_secret });
+        let once = mechanism.scheme().compute(Work {
+            program: &self.program,
+            statement,
+            rows,
+            is_secret: &is_secret,
+        });
         let times = statement.results.first().map_or(1, |&result| sizes.times(result));
         once.unwrap_or(Cost::MAX).saturating_mul(times)
     }
@@ -110,7 +115,8 @@ impl Draft {
     /// A new variable with another's name, scalar and label.
     fn fresh(&mut self, like: Var, depth: u8, mechanism: Mechanism) -> Var {
         let Variable { ty, name, site, .. } = &self.program[like];
-        let variable = Variable { ty: Type { depth, ..*ty }, name: name.clone(), site: *site, mentions: Vec::new() };
+        let variable =
+            Variable { ty: Type { depth, ..*ty }, name: name.clone(), site: *site, mentions: Vec::new() };
         self.declare(variable, self.demand(like).clone(), mechanism)
     }
 
@@ -145,7 +151,9 @@ impl Draft {
         };
         let parameters = parameters.iter().map(|&(var, depth)| define(self, var, depth)).collect();
         rewrite::for_each(&mut statements, &mut |Statement { results, op, .. }| {
-            for var in results.iter_mut().chain(op.body_mut().into_iter().flat_map(|body| &mut body.parameters)) {
+            for var in
+                results.iter_mut().chain(op.body_mut().into_iter().flat_map(|body| &mut body.parameters))
+            {
                 *var = define(self, *var, self.program[*var].ty.depth);
             }
         });

@@ -42,11 +42,14 @@ pub fn split(draft: &mut Draft, labels: &mut Labels) -> Vec<Recipient> {
     let mut replaced = BTreeMap::new();
     let mut recipients = Vec::new();
     for output in 0..draft.program.interface.outputs.len() {
-        let Delivery { audience, values, columns } = deliveries.remove(&output).unwrap_or_else(|| undelivered(draft, output));
+        let Delivery { audience, values, columns } =
+            deliveries.remove(&output).unwrap_or_else(|| undelivered(draft, output));
         let plan = values.and_then(|values| Some((pure.cut(draft, &sizes, &audience, &values)?, values)));
         let program = match plan {
             Some(((sent, statements), values)) => {
-                statements.iter().for_each(|top| top.visit(&mut |inner| draft.fates.local.extend(&inner.results)));
+                statements
+                    .iter()
+                    .for_each(|top| top.visit(&mut |inner| draft.fates.local.extend(&inner.results)));
                 let parameters: Vec<_> = sent.iter().map(|&var| (var, draft.program[var].ty.depth)).collect();
                 replaced.insert(output, sent);
                 draft.local_copy(&parameters, statements, &values, |var| var)
@@ -107,7 +110,13 @@ impl<'a> Pure<'a> {
     }
 
     /// What to send and what to run on it, if that beats sending `values`. The near side is the committee's.
-    fn cut(&self, draft: &Draft, sizes: &Sizes, audience: &Formula, values: &[Var]) -> Option<(Vec<Var>, Vec<Statement>)> {
+    fn cut(
+        &self,
+        draft: &Draft,
+        sizes: &Sizes,
+        audience: &Formula,
+        values: &[Var],
+    ) -> Option<(Vec<Var>, Vec<Statement>)> {
         let readable = |var: &Var| audience.implies(&draft.demand(*var).label.readers);
         let mut cut = Cut::new();
         let (mut seen, mut places, mut wanted) = (BTreeSet::new(), BTreeSet::new(), values.to_vec());
@@ -117,7 +126,8 @@ impl<'a> Pure<'a> {
                 continue;
             }
             let sending = Some(sizes.bits(&draft.program, var) * DELIVERED_BIT);
-            let place = self.place_of.get(&var).filter(|&&place| self.statements[place].1.iter().all(readable));
+            let place =
+                self.place_of.get(&var).filter(|&&place| self.statements[place].1.iter().all(readable));
             let Some(&place) = place.filter(|_| draft.is_secret(var)) else {
                 cut.cost_if_far(End::Used(var), sending);
                 continue;
@@ -140,12 +150,16 @@ impl<'a> Pure<'a> {
     fn slice(&self, values: &[Var], chosen: &BTreeSet<usize>) -> (Vec<Var>, Vec<Statement>) {
         let (mut sent, mut places, mut wanted) = (BTreeSet::new(), BTreeSet::new(), values.to_vec());
         while let Some(var) = wanted.pop() {
-            match self.place_of.get(&var).filter(|place| chosen.contains(place) || self.known.contains(&var)) {
+            match self.place_of.get(&var).filter(|place| chosen.contains(place) || self.known.contains(&var))
+            {
                 Some(&place) if places.insert(place) => wanted.extend(&self.statements[place].1),
                 Some(_) => {}
                 None => sent.extend([var]),
             }
         }
-        (sent.into_iter().collect(), places.into_iter().map(|place| self.statements[place].0.clone()).collect())
+        (
+            sent.into_iter().collect(),
+            places.into_iter().map(|place| self.statements[place].0.clone()).collect(),
+        )
     }
 }

@@ -5,12 +5,7 @@
 //! releases to open: one that only feeds more shared arithmetic may not be worth the wait for a round trip.
 
 use super::{Draft, cut::Cut, sizes::Sizes};
-use crate::{
-    Mechanism,
-    choreography::Lasting,
-    labels::Labels,
-    rewrite,
-};
+use crate::{Mechanism, choreography::Lasting, labels::Labels, rewrite};
 use bulkhead_language::{
     Diagnostic,
     ir::{Op, Statement, Var},
@@ -35,10 +30,13 @@ struct Problem<'a> {
 
 /// Gives every variable of the committee's program its mechanism, and returns those of the lasting state.
 pub fn choose(draft: &mut Draft, labels: &Labels) -> Result<Vec<Lasting>, Vec<Diagnostic>> {
-    let (program, carried) = (&draft.program, rewrite::carried(&draft.program).into_iter().flatten().collect());
-    let mut problem = Problem { draft, sizes: Sizes::of(program), cut: Cut::new(), carried, too_secret: None };
+    let (program, carried) =
+        (&draft.program, rewrite::carried(&draft.program).into_iter().flatten().collect());
+    let mut problem =
+        Problem { draft, sizes: Sizes::of(program), cut: Cut::new(), carried, too_secret: None };
     program.visit(|statement| problem.statement(statement));
-    let public: Vec<bool> = (0..program.state.len()).map(|state| labels.of_state(state).is_public()).collect();
+    let public: Vec<bool> =
+        (0..program.state.len()).map(|state| labels.of_state(state).is_public()).collect();
     for (state, _) in public.iter().enumerate().filter(|(_, public)| !**public) {
         problem.cut.cost_if_far(Node::State(state), None);
     }
@@ -53,10 +51,16 @@ pub fn choose(draft: &mut Draft, labels: &Labels) -> Result<Vec<Lasting>, Vec<Di
     }
     let Draft { program, mechanisms, .. } = draft;
     program.visit(|statement| {
-        rewrite::rows(&statement.op).for_each(|(list, row)| mechanisms[row.index()] = mechanisms[list.index()]);
+        rewrite::rows(&statement.op)
+            .for_each(|(list, row)| mechanisms[row.index()] = mechanisms[list.index()]);
     });
-    let held = |state| if shared.contains(&Node::State(state)) { Mechanism::Shared } else { Mechanism::Replicated };
-    Ok(public.into_iter().enumerate().map(|(state, public)| Lasting { mechanism: held(state), public }).collect())
+    let held =
+        |state| if shared.contains(&Node::State(state)) { Mechanism::Shared } else { Mechanism::Replicated };
+    Ok(public
+        .into_iter()
+        .enumerate()
+        .map(|(state, public)| Lasting { mechanism: held(state), public })
+        .collect())
 }
 
 impl Problem<'_> {
@@ -95,7 +99,9 @@ impl Problem<'_> {
             Op::Reduce { body, .. } | Op::Scan { body, .. } => &body.parameters[..],
             _ => &[],
         };
-        for (outer, inner) in rewrite::rows(op).chain(results.iter().copied().cycle().zip(carried.iter().copied())) {
+        for (outer, inner) in
+            rewrite::rows(op).chain(results.iter().copied().cycle().zip(carried.iter().copied()))
+        {
             self.same(Node::Variable(outer), Node::Variable(inner));
         }
     }
@@ -107,7 +113,9 @@ impl Problem<'_> {
             let may_share = self.draft.may_hold(Mechanism::Shared, self.draft.demand(column));
             match self.draft.mechanisms[column.index()] {
                 Mechanism::Shared => self.cut.cost_if_far(Node::Variable(column), None),
-                _ if may_share && self.draft.options.naive => self.cut.cost_if_far(Node::Variable(column), Some(1)),
+                _ if may_share && self.draft.options.naive => {
+                    self.cut.cost_if_far(Node::Variable(column), Some(1))
+                }
                 _ => self.clear(&[column]),
             }
         }
@@ -148,7 +156,11 @@ impl Problem<'_> {
 
 fn too_secret(Draft { program, .. }: &Draft, var: Var) -> Diagnostic {
     let enough = program.interface.committee.witnesses();
-    Diagnostic::new("no-mechanism", program.authored(program[var].site), "no mechanism is strong enough for this value")
-        .here(format!("the committee computes it, so {enough} operators could read it"))
-        .help("drop `despite` from `read`")
+    Diagnostic::new(
+        "no-mechanism",
+        program.authored(program[var].site),
+        "no mechanism is strong enough for this value",
+    )
+    .here(format!("the committee computes it, so {enough} operators could read it"))
+    .help("drop `despite` from `read`")
 }

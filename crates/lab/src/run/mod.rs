@@ -49,8 +49,8 @@ pub fn run(Arguments { mut product, faults, rtt_ms, mbit }: Arguments) -> Result
         clap::Error::raw(ErrorKind::MissingRequiredArgument, "a fault before the close needs --window\n")
             .exit();
     }
-    options.compilation.for_rtt_ms = options.compilation.for_rtt_ms.or(rtt_ms);
-    options.compilation.for_mbit = options.compilation.for_mbit.or(mbit);
+    options.compilation.selection.for_rtt_ms = options.compilation.selection.for_rtt_ms.or(rtt_ms);
+    options.compilation.selection.for_mbit = options.compilation.selection.for_mbit.or(mbit);
     let conditions = Conditions {
         delay: Duration::from_millis(rtt_ms.unwrap_or(0).into()) / 2,
         bytes_a_second: mbit.map(|mbit| f64::from(mbit) * 125_000.0 / f64::from(options.workers)),

@@ -1,0 +1,53 @@
+//! A program's file, for the commands that compile one.
+
+use crate::files;
+use anyhow::{Result, anyhow};
+use bulkhead_compiler::{Network, Options, Split};
+use bulkhead_language::{Diagnostic, Source};
+use std::{io::IsTerminal, path::Path};
+
+/// What the compiler's choice of mechanisms depends on, besides the program.
+#[derive(Debug, Clone, clap::Args)]
+pub struct Selection {
+    /// Secret-share everything that can be, as a baseline for the compiler's choice of mechanisms
+    #[arg(long)]
+    pub naive: bool,
+    /// The round trip between operators to compile for
+    #[arg(long, value_name = "MILLISECONDS", value_parser = clap::value_parser!(u32).range(..=60_000))]
+    pub for_rtt_ms: Option<u32>,
+    /// The bandwidth of an operator to compile for
+    #[arg(long, value_name = "MBIT/S", value_parser = clap::value_parser!(u32).range(1..))]
+    pub for_mbit: Option<u32>,
+}
+
+impl Selection {
+    pub fn options(&self) -> Options {
+        let usual = Network::default();
+        let network = Network {
+            round_trip_micros: self.for_rtt_ms.map_or(usual.round_trip_micros, |millis| millis * 1_000),
+            megabits_per_second: self.for_mbit.unwrap_or(usual.megabits_per_second),
+        };
+        Options { naive: self.naive, network }
+    }
+}
+
+pub struct RuleFile {
+    path: String,
+    pub text: String,
+}
+
+impl RuleFile {
+    pub fn read(path: &Path) -> Result<Self> {
+        Ok(Self { path: path.display().to_string(), text: files::read_text(path)? })
+    }
+
+    pub fn source(&self) -> Source<'_> {
+        Source { path: &self.path, text: &self.text }
+    }
+}
+
+/// A refusal is all its errors, ready for standard error.
+pub fn split(source: Source, options: Options) -> Result<Split> {
+    Split::of(source.text, options)
+        .map_err(|errors| anyhow!(Diagnostic::render_all(&errors, source, std::io::stderr().is_terminal())))
+}
