@@ -1,5 +1,8 @@
 #![cfg(test)]
 
+mod examples;
 mod generated;
 mod generator;
+mod operators;
+mod releases;
 mod scattered;

@@ -1,0 +1,99 @@
+//! Every example, from its source, against the central interpreter on the program before it was split.
+
+use crate::scattered::Scattered;
+use bulkhead_compiler::{Options, compile};
+use bulkhead_engine::{Engine, Shape, rehearse, rehearse_with};
+use bulkhead_workload::{Arbitrary, Tidewater, Workload, compare, evaluate};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+pub fn engine(source: &str, naive: bool) -> Engine {
+    Engine::new(Arc::new(compile(source, Options { naive, ..Options::default() }).unwrap()))
+}
+
+fn folder() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../examples")
+}
+
+pub fn rule(name: &str) -> String {
+    fs::read_to_string(folder().join(name).with_extension("bh")).unwrap()
+}
+
+fn programs(folder: &Path) -> Vec<PathBuf> {
+    let entries = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    let found = entries.flat_map(|path| if path.is_dir() { programs(&path) } else { vec![path] });
+    found.filter(|path| path.extension().is_some_and(|extension| extension == "bh")).collect()
+}
+
+fn check(name: &str, source: &str, draw: impl Fn(&Engine) -> Workload) {
+    let central = bulkhead_language::lower(source).unwrap();
+    for (naive, shape) in [(false, Shape::SMALL), (false, Shape::SHALLOW), (true, Shape { ands_per_layer: 20 })] {
+        let engine = engine(source, naive).with_shape(shape);
+        let workload = draw(&engine);
+        let lines = rehearse_with(&engine, &workload, Scattered::new, Scattered::unmask).unwrap().lines;
+        let expected = evaluate(&central, &workload, 0);
+        assert_eq!(lines.len(), expected.len());
+        if let Some(difference) = compare(&expected, &lines).first().filter(|_| !central.is_random()) {
+            panic!("{name}, naive: {naive}, {shape:?}\n{difference}");
+        }
+    }
+}
+
+#[test]
+fn every_example_on_arbitrary_bids() {
+    let programs = programs(&folder());
+    assert!(programs.len() >= 4);
+    for path in programs {
+        let plan = Arbitrary { auctions: 20, equivocate: 0.02, ..Arbitrary::default() };
+        let source = fs::read_to_string(&path).unwrap();
+        check(&path.to_string_lossy(), &source, |engine| plan.generate(engine.program().interface()));
+    }
+}
+
+fn traffic(engine: &Engine, auctions: u32) -> Workload {
+    Tidewater { auctions, equivocate: 0.002, ..Tidewater::default() }.generate(engine.program().interface()).unwrap()
+}
+
+#[test]
+fn the_four_rules_on_uneven_auctions() {
+    for name in ["lane", "capacity", "market", "tender"] {
+        check(name, &rule(name), |engine| traffic(engine, 24));
+    }
+}
+
+/// The ANDs for each bid, and the exchanges.
+fn cost(name: &str, shape: Shape) -> (u64, u64) {
+    let engine = engine(&rule(name), false).with_shape(shape);
+    let workload = traffic(&engine, 100);
+    let joint = rehearse(&engine, &workload).unwrap().joints.remove(0);
+    (joint.ands / (100 * 200), joint.exchanges)
+}
+
+/// A circuit made by hand, for even auctions, takes 94 ANDs an offer if it is small and 147 if it is shallow.
+#[test]
+fn lane_is_within_half_again_of_a_circuit_made_by_hand() {
+    let ((small, _), (shallow, exchanges)) = (cost("lane", Shape::SMALL), cost("lane", Shape::SHALLOW));
+    assert!(small <= 141 && shallow <= 220 && exchanges <= 150, "{small}, {shallow}, {exchanges}");
+}
+
+#[test]
+fn tender_takes_one_opening_and_no_ands() {
+    assert_eq!(cost("tender", Shape::SMALL), (0, 1));
+}
+
+#[test]
+fn an_estimate_is_within_a_factor_of_two() {
+    for name in ["lane", "capacity", "market"] {
+        let engine = engine(&rule(name), false);
+        let workload = traffic(&engine, 100);
+        let batch = engine.batch_of(&workload, bulkhead_primitives::Window::first(0)).unwrap();
+        let bids: Vec<_> = batch.inputs.iter().map(|bids| bids.senders.len()).collect();
+        let (estimate, spent) = (engine.estimate(0, 100, &bids), rehearse(&engine, &workload).unwrap().joints.remove(0));
+        for (estimated, spent) in [(estimate.and_gates, spent.ands), (estimate.exchanges, spent.exchanges)] {
+            assert!((spent / 2..spent * 2).contains(&estimated), "{name}: {estimated} for {spent}");
+        }
+    }
+}

@@ -1,0 +1,121 @@
+//! Real shares: five of seven operators, with sealed bids, triples, proofs and pads.
+
+use crate::generator::Generator;
+use bulkhead_engine::{Batch, Cleared, Engine};
+use bulkhead_host::Host;
+use bulkhead_joint::{Computation, Config, Sink};
+use bulkhead_primitives::{Committee, Digest, OperatorId, Party, Roster, SecretKey, Window};
+use bulkhead_sharing::{Evidence, PadBook, PadKeys, Rows, Seeds, Shape};
+use bulkhead_simulator::Simulation;
+use bulkhead_workload::{Arbitrary, Line, Workload, compare, evaluate};
+use bytes::Bytes;
+use futures::{StreamExt, channel::mpsc, future::join_all};
+use std::sync::Arc;
+
+const PRESENT: usize = 5;
+
+struct Post {
+    from: OperatorId,
+    frames: mpsc::UnboundedSender<(OperatorId, OperatorId, Bytes)>,
+}
+
+impl Sink for Post {
+    fn send(&self, to: OperatorId, frame: Bytes) {
+        self.frames.unbounded_send((self.from, to, frame)).ok();
+    }
+
+    fn accuse(&self, evidence: Evidence) {
+        panic!("honest operators computed different things: {evidence:?}");
+    }
+}
+
+struct Operators {
+    host: Host,
+    keys: Vec<SecretKey>,
+    seeds: Vec<Arc<Seeds>>,
+}
+
+impl Operators {
+    fn new(host: Host) -> Self {
+        let keys = (0..7).map(|seed| SecretKey::from_seed(&[seed; 32])).collect();
+        let seeds = Seeds::dealt(Digest::ZERO, Committee::Seven, 0, 1).into_iter().map(Arc::new).collect();
+        Self { host, keys, seeds }
+    }
+
+    fn pad_keys(&self, party: Party) -> PadKeys {
+        let answers: Vec<_> = self.seeds.iter().map(|seeds| seeds.pad_keys(0, party)).collect();
+        PadKeys::agreed(Committee::Seven, Committee::Seven.operators().zip(&answers)).unwrap()
+    }
+
+    /// Each operator's view of a batch in which every bid is sealed as a sheet of its own.
+    fn deal(&self, engine: &Engine, plain: &Batch) -> Vec<Batch> {
+        let mut batches = vec![plain.clone(); PRESENT];
+        for (input, bids) in plain.inputs.iter().enumerate() {
+            let (length, mut tables) = (engine.sizes(input).sealed_bytes, vec![Rows::default(); PRESENT]);
+            for (row, &sender) in bids.senders.iter().enumerate() {
+                let (header, mut sealed) = (Digest::of("header", &(input, row)), bids.sealed[0][row * length..][..length].to_vec());
+                self.pad_keys(sender).seal(&header, &mut sealed);
+                for (seeds, table) in self.seeds.iter().zip(&mut tables) {
+                    seeds.pad_shares(0, sender).share_sheet(&header, &sealed, table);
+                }
+            }
+            batches.iter_mut().zip(tables).for_each(|(batch, table)| batch.inputs[input].sealed = table.planes);
+        }
+        batches
+    }
+
+    async fn clear(&self, engine: &Engine, plain: &Batch) -> Vec<Cleared> {
+        let roster = Roster::new(Digest::ZERO, self.keys.iter().map(|key| key.public().clone()).collect()).unwrap();
+        let (frames, mut post) = mpsc::unbounded();
+        let start = |(key, seeds): (&SecretKey, &Arc<Seeds>)| {
+            let (host, roster, key, shard) = (self.host.clone(), roster.clone(), key.clone(), plain.window.shard(0));
+            let config = Config { host, roster, key, seeds: seeds.clone(), shard, shape: Shape::SMALL, prefix: Bytes::new() };
+            Computation::start(config, Post { from: seeds.operator(), frames: frames.clone() })
+        };
+        let computations: Arc<[_]> = self.keys.iter().zip(&self.seeds).take(PRESENT).map(start).collect();
+        let addressees = computations.clone();
+        let _postman = self.host.spawn(async move {
+            while let Some((from, to, frame)) = post.next().await {
+                addressees.get(to.index()).into_iter().for_each(|addressee| addressee.deliver(from, frame.clone()));
+            }
+        });
+
+        let previous = plain.window.previous(engine.program().interface().stages.len() as u8);
+        let run = |((computation, seeds), batch): ((&Computation, &Arc<Seeds>), Batch)| {
+            let (pads, engine) = (Arc::new(PadBook::new(seeds.clone(), 0)), engine.clone());
+            let mut streams = computation.evaluate(Digest::ZERO, pads, previous.map(|window| seeds.carry_pads(window))).unwrap();
+            self.host.spawn_heavy(async move { engine.clear(&batch, &mut streams[0]).await.unwrap() })
+        };
+        let mut views = join_all(computations.iter().zip(&self.seeds).zip(self.deal(engine, plain)).map(run)).await;
+        assert!(views.iter().all(|view| *view == views[0]), "every operator gets the same bytes");
+        views.remove(0)
+    }
+
+    async fn play(&self, engine: &Engine, workload: &Workload) -> Vec<Line> {
+        let (interface, mut lines, mut carries) = (&workload.interface, Vec::new(), Vec::new());
+        for round in 0..workload.rounds {
+            let mut of_round: Vec<_> = workload.listings(round).iter().map(|listing| Line::new(round, listing.auction)).collect();
+            for window in (0..interface.stages.len() as u8).map(|stage| Window { deployment: 0, round, stage }) {
+                let mut batch = engine.batch_of(workload, window).unwrap();
+                batch.auctions.iter_mut().zip(carries.drain(..)).for_each(|(auction, carry)| auction.carry = carry);
+                for ((cleared, auction), line) in self.clear(engine, &batch).await.into_iter().zip(&batch.auctions).zip(&mut of_round) {
+                    let unmask = |party, bytes: &mut [u8]| self.pad_keys(party).open_output(window, auction.number, bytes);
+                    line.record(interface, engine.verdict(window, auction, cleared.outcome, unmask).unwrap());
+                    carries.push(cleared.carry);
+                }
+            }
+            lines.extend(of_round);
+        }
+        lines
+    }
+}
+
+#[test]
+fn five_operators_give_the_central_results() {
+    for seed in 0..8 {
+        let engine = Engine::new(Arc::new(Generator::program(seed)));
+        let workload = Arbitrary { seed, equivocate: 0.02, ..Arbitrary::default() }.generate(engine.program().interface());
+        let lines = Simulation::new(seed).run(async |world| Operators::new(world.host()).play(&engine, &workload).await);
+        assert_eq!(compare(&evaluate(&engine.program().program, &workload, 0), &lines), [], "seed {seed}");
+    }
+}

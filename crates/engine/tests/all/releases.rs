@@ -1,0 +1,119 @@
+//! What the operators get to see, and what they do with a bid or a batch that is not as it should be.
+
+use crate::{
+    examples::{engine, rule},
+    scattered::Scattered,
+};
+use bulkhead_engine::{Batch, Cleared, Engine, Error, Seat};
+use bulkhead_primitives::{Outcome, Party, Window};
+use bulkhead_workload::{Tidewater, Workload};
+use futures::executor::block_on;
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+const WINDOW: Window = Window { deployment: 0, round: 0, stage: 0 };
+
+fn round(name: &str) -> (Engine, Workload, Batch) {
+    let engine = engine(&rule(name), false);
+    let workload = Tidewater { auctions: 8, bids: 30, ..Tidewater::default() }.generate(engine.program().interface()).unwrap();
+    let batch = engine.batch_of(&workload, WINDOW).unwrap();
+    (engine, workload, batch)
+}
+
+fn clear(engine: &Engine, batch: &Batch) -> (Vec<Cleared>, Scattered) {
+    let mut joint = Scattered::new(0);
+    (block_on(engine.clear(batch, &mut joint)).unwrap(), joint)
+}
+
+fn public(cleared: &Cleared) -> &[u8] {
+    let Outcome::Result { public, .. } = &cleared.outcome else { panic!("{cleared:?}") };
+    public
+}
+
+#[test]
+fn other_prices_with_the_same_winners_look_the_same_until_the_masked_outputs() {
+    let (engine, mut workload, batch) = round("lane");
+    // The same amount on every linehaul and every reserve changes what is paid, and nobody's rank.
+    workload.rows.iter_mut().flat_map(|row| &mut row.words).for_each(|words| words[0] += 12_345);
+    let [mut before, mut after] = [batch, engine.batch_of(&workload, WINDOW).unwrap()].map(|batch| clear(&engine, &batch).1.transcript);
+    let (masked_before, masked_after) = (before.pop().unwrap(), after.pop().unwrap());
+    assert_eq!(before, after);
+    assert_eq!(masked_before.0, masked_after.0);
+    assert_ne!(masked_before.1, masked_after.1);
+}
+
+#[test]
+fn nothing_is_computed_or_opened_for_an_auction_that_its_shipper_aborts() {
+    let (engine, _, mut batch) = round("lane");
+    for auction in &mut batch.auctions {
+        auction.equivocators.push(Party::from_word(auction.parameters[0]));
+    }
+    let (endings, joint) = clear(&engine, &batch);
+    assert_eq!(joint.transcript, []);
+    for (ending, auction) in endings.iter().zip(&batch.auctions) {
+        assert_eq!(ending.outcome, Outcome::Abort { guilty: auction.equivocators[0] });
+    }
+}
+
+#[test]
+fn an_equivocators_commitments_stay_sealed() {
+    let (engine, _, mut batch) = round("tender");
+    let cheater = batch.inputs[0].senders[0];
+    batch.auctions[0].equivocators.push(cheater);
+    let (endings, joint) = clear(&engine, &batch);
+    let openings = engine.openings(public(&endings[0])).unwrap();
+    assert!(!openings.is_empty() && openings.iter().all(|opening| opening.sender != cheater));
+    let published: usize = endings.iter().map(|ending| engine.openings(public(ending)).unwrap().len()).sum();
+    assert_eq!(joint.transcript[0].0, (published * engine.sizes(0).sealed_bytes).div_ceil(8));
+}
+
+#[test]
+fn a_bid_that_does_not_match_its_commitment_is_dropped_and_anyone_can_check() {
+    let (engine, _, mut batch) = round("tender");
+    batch.inputs[0].sealed[0][..4].fill(0);
+    let (endings, _) = clear(&engine, &batch);
+    let (outputs, openings) = (engine.public(public(&endings[0])).unwrap(), engine.openings(public(&endings[0])).unwrap());
+    assert_ne!(outputs["price"], 0);
+    assert_eq!(outputs["book"].as_array().unwrap().len(), openings.len() - 1);
+
+    let commitments = batch.inputs[0].clear.chunks(engine.sizes(0).clear_bytes);
+    for (place, (opening, clear)) in openings.into_iter().zip(commitments).enumerate() {
+        assert_eq!(opening.honest, place > 0);
+        assert!(engine.check_opening(WINDOW, 0, &opening, clear));
+        let framed = bulkhead_engine::Opening { honest: !opening.honest, ..opening };
+        assert!(!engine.check_opening(WINDOW, 0, &framed, clear));
+        let copied = bulkhead_engine::Opening { honest: true, ..opening };
+        assert!(!engine.check_opening(WINDOW, 1, &copied, clear));
+    }
+}
+
+#[test]
+fn a_table_of_the_wrong_length_is_refused() {
+    let (engine, _, batch) = round("lane");
+    let spoilers: [fn(&mut Batch); 4] = [
+        |batch| batch.inputs[1].counts[0] += 1,
+        |batch| batch.inputs[1].sealed[2].push(0),
+        |batch| drop(batch.inputs.pop()),
+        |batch| batch.auctions[0].carry = vec![255; 3],
+    ];
+    for spoil in spoilers {
+        let mut batch = batch.clone();
+        spoil(&mut batch);
+        assert!(matches!(block_on(engine.clear(&batch, &mut Scattered::new(0))), Err(Error::Malformed(_))));
+    }
+}
+
+#[test]
+fn no_bytes_make_a_bidder_panic() {
+    let mut rng = StdRng::seed_from_u64(0);
+    for name in ["capacity", "tender"] {
+        let (engine, _, batch) = round(name);
+        let seat = Seat { window: WINDOW, auction: 0, parameters: &batch.auctions[0].parameters, party: Party::from_word(0) };
+        let mut refused = 0;
+        for _ in 0..5_000 {
+            let byte = |_| if rng.random_bool(0.05) { 255 } else { rng.random_range(0..8u8).saturating_sub(4) };
+            let bytes: Vec<u8> = (0..40).map(byte).collect();
+            refused += [engine.public(&bytes), engine.finish(&seat, &bytes)].iter().filter(|read| read.is_err()).count();
+        }
+        assert!(refused > 0);
+    }
+}
