@@ -30,7 +30,9 @@ fn programs(folder: &Path) -> Vec<PathBuf> {
 
 fn check(name: &str, source: &str, draw: impl Fn(&Engine) -> Workload) {
     let central = bulkhead_language::lower(source).unwrap();
-    for (naive, shape) in [(false, Shape::SMALL), (false, Shape::SHALLOW), (true, Shape { ands_per_layer: 20 })] {
+    for (naive, shape) in
+        [(false, Shape::SMALL), (false, Shape::SHALLOW), (true, Shape { ands_per_layer: 20 })]
+    {
         let engine = engine(source, naive).with_shape(shape);
         let workload = draw(&engine);
         let lines = rehearse_with(&engine, &workload, Scattered::new, Scattered::unmask).unwrap().lines;
@@ -54,7 +56,9 @@ fn every_example_on_arbitrary_bids() {
 }
 
 fn traffic(engine: &Engine, auctions: u32) -> Workload {
-    Tidewater { auctions, equivocate: 0.002, ..Tidewater::default() }.generate(engine.program().interface()).unwrap()
+    Tidewater { auctions, equivocate: 0.002, ..Tidewater::default() }
+        .generate(engine.program().interface())
+        .unwrap()
 }
 
 #[test]
@@ -91,7 +95,8 @@ fn an_estimate_is_within_a_factor_of_two() {
         let workload = traffic(&engine, 100);
         let batch = engine.batch_of(&workload, bulkhead_primitives::Window::first(0)).unwrap();
         let bids: Vec<_> = batch.inputs.iter().map(|bids| bids.senders.len()).collect();
-        let (estimate, spent) = (engine.estimate(0, 100, &bids), rehearse(&engine, &workload).unwrap().joints.remove(0));
+        let (estimate, spent) =
+            (engine.estimate(0, 100, &bids), rehearse(&engine, &workload).unwrap().joints.remove(0));
         for (estimated, spent) in [(estimate.and_gates, spent.ands), (estimate.exchanges, spent.exchanges)] {
             assert!((spent / 2..spent * 2).contains(&estimated), "{name}: {estimated} for {spent}");
         }

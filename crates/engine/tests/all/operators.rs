@@ -53,40 +53,60 @@ impl Operators {
         for (input, bids) in plain.inputs.iter().enumerate() {
             let (length, mut tables) = (engine.sizes(input).sealed_bytes, vec![Rows::default(); PRESENT]);
             for (row, &sender) in bids.senders.iter().enumerate() {
-                let (header, mut sealed) = (Digest::of("header", &(input, row)), bids.sealed[0][row * length..][..length].to_vec());
+                let (header, mut sealed) =
+                    (Digest::of("header", &(input, row)), bids.sealed[0][row * length..][..length].to_vec());
                 self.pad_keys(sender).seal(&header, &mut sealed);
                 for (seeds, table) in self.seeds.iter().zip(&mut tables) {
                     seeds.pad_shares(0, sender).share_sheet(&header, &sealed, table);
                 }
             }
-            batches.iter_mut().zip(tables).for_each(|(batch, table)| batch.inputs[input].sealed = table.planes);
+            batches
+                .iter_mut()
+                .zip(tables)
+                .for_each(|(batch, table)| batch.inputs[input].sealed = table.planes);
         }
         batches
     }
 
     async fn clear(&self, engine: &Engine, plain: &Batch) -> Vec<Cleared> {
-        let roster = Roster::new(Digest::ZERO, self.keys.iter().map(|key| key.public().clone()).collect()).unwrap();
+        let roster =
+            Roster::new(Digest::ZERO, self.keys.iter().map(|key| key.public().clone()).collect()).unwrap();
         let (frames, mut post) = mpsc::unbounded();
         let start = |(key, seeds): (&SecretKey, &Arc<Seeds>)| {
-            let (host, roster, key, shard) = (self.host.clone(), roster.clone(), key.clone(), plain.window.shard(0));
-            let config = Config { host, roster, key, seeds: seeds.clone(), shard, shape: Shape::SMALL, prefix: Bytes::new() };
+            let (host, roster, key, shard) =
+                (self.host.clone(), roster.clone(), key.clone(), plain.window.shard(0));
+            let config = Config {
+                host,
+                roster,
+                key,
+                seeds: seeds.clone(),
+                shard,
+                shape: Shape::SMALL,
+                prefix: Bytes::new(),
+            };
             Computation::start(config, Post { from: seeds.operator(), frames: frames.clone() })
         };
         let computations: Arc<[_]> = self.keys.iter().zip(&self.seeds).take(PRESENT).map(start).collect();
         let addressees = computations.clone();
         let _postman = self.host.spawn(async move {
             while let Some((from, to, frame)) = post.next().await {
-                addressees.get(to.index()).into_iter().for_each(|addressee| addressee.deliver(from, frame.clone()));
+                addressees
+                    .get(to.index())
+                    .into_iter()
+                    .for_each(|addressee| addressee.deliver(from, frame.clone()));
             }
         });
 
         let previous = plain.window.previous(engine.program().interface().stages.len() as u8);
         let run = |((computation, seeds), batch): ((&Computation, &Arc<Seeds>), Batch)| {
             let (pads, engine) = (Arc::new(PadBook::new(seeds.clone(), 0)), engine.clone());
-            let mut streams = computation.evaluate(Digest::ZERO, pads, previous.map(|window| seeds.carry_pads(window))).unwrap();
+            let mut streams = computation
+                .evaluate(Digest::ZERO, pads, previous.map(|window| seeds.carry_pads(window)))
+                .unwrap();
             self.host.spawn_heavy(async move { engine.clear(&batch, &mut streams[0]).await.unwrap() })
         };
-        let mut views = join_all(computations.iter().zip(&self.seeds).zip(self.deal(engine, plain)).map(run)).await;
+        let mut views =
+            join_all(computations.iter().zip(&self.seeds).zip(self.deal(engine, plain)).map(run)).await;
         assert!(views.iter().all(|view| *view == views[0]), "every operator gets the same bytes");
         views.remove(0)
     }
@@ -94,12 +114,23 @@ impl Operators {
     async fn play(&self, engine: &Engine, workload: &Workload) -> Vec<Line> {
         let (interface, mut lines, mut carries) = (&workload.interface, Vec::new(), Vec::new());
         for round in 0..workload.rounds {
-            let mut of_round: Vec<_> = workload.listings(round).iter().map(|listing| Line::new(round, listing.auction)).collect();
-            for window in (0..interface.stages.len() as u8).map(|stage| Window { deployment: 0, round, stage }) {
+            let mut of_round: Vec<_> =
+                workload.listings(round).iter().map(|listing| Line::new(round, listing.auction)).collect();
+            for window in
+                (0..interface.stages.len() as u8).map(|stage| Window { deployment: 0, round, stage })
+            {
                 let mut batch = engine.batch_of(workload, window).unwrap();
-                batch.auctions.iter_mut().zip(carries.drain(..)).for_each(|(auction, carry)| auction.carry = carry);
-                for ((cleared, auction), line) in self.clear(engine, &batch).await.into_iter().zip(&batch.auctions).zip(&mut of_round) {
-                    let unmask = |party, bytes: &mut [u8]| self.pad_keys(party).open_output(window, auction.number, bytes);
+                batch
+                    .auctions
+                    .iter_mut()
+                    .zip(carries.drain(..))
+                    .for_each(|(auction, carry)| auction.carry = carry);
+                for ((cleared, auction), line) in
+                    self.clear(engine, &batch).await.into_iter().zip(&batch.auctions).zip(&mut of_round)
+                {
+                    let unmask = |party, bytes: &mut [u8]| {
+                        self.pad_keys(party).open_output(window, auction.number, bytes)
+                    };
                     line.record(interface, engine.verdict(window, auction, cleared.outcome, unmask).unwrap());
                     carries.push(cleared.carry);
                 }
@@ -114,8 +145,10 @@ impl Operators {
 fn five_operators_give_the_central_results() {
     for seed in 0..8 {
         let engine = Engine::new(Arc::new(Generator::program(seed)));
-        let workload = Arbitrary { seed, equivocate: 0.02, ..Arbitrary::default() }.generate(engine.program().interface());
-        let lines = Simulation::new(seed).run(async |world| Operators::new(world.host()).play(&engine, &workload).await);
+        let workload = Arbitrary { seed, equivocate: 0.02, ..Arbitrary::default() }
+            .generate(engine.program().interface());
+        let lines = Simulation::new(seed)
+            .run(async |world| Operators::new(world.host()).play(&engine, &workload).await);
         assert_eq!(compare(&evaluate(&engine.program().program, &workload, 0), &lines), [], "seed {seed}");
     }
 }

@@ -14,7 +14,9 @@ const WINDOW: Window = Window { deployment: 0, round: 0, stage: 0 };
 
 fn round(name: &str) -> (Engine, Workload, Batch) {
     let engine = engine(&rule(name), false);
-    let workload = Tidewater { auctions: 8, bids: 30, ..Tidewater::default() }.generate(engine.program().interface()).unwrap();
+    let workload = Tidewater { auctions: 8, bids: 30, ..Tidewater::default() }
+        .generate(engine.program().interface())
+        .unwrap();
     let batch = engine.batch_of(&workload, WINDOW).unwrap();
     (engine, workload, batch)
 }
@@ -34,7 +36,8 @@ fn other_prices_with_the_same_winners_look_the_same_until_the_masked_outputs() {
     let (engine, mut workload, batch) = round("lane");
     // The same amount on every linehaul and every reserve changes what is paid, and nobody's rank.
     workload.rows.iter_mut().flat_map(|row| &mut row.words).for_each(|words| words[0] += 12_345);
-    let [mut before, mut after] = [batch, engine.batch_of(&workload, WINDOW).unwrap()].map(|batch| clear(&engine, &batch).1.transcript);
+    let [mut before, mut after] =
+        [batch, engine.batch_of(&workload, WINDOW).unwrap()].map(|batch| clear(&engine, &batch).1.transcript);
     let (masked_before, masked_after) = (before.pop().unwrap(), after.pop().unwrap());
     assert_eq!(before, after);
     assert_eq!(masked_before.0, masked_after.0);
@@ -71,7 +74,8 @@ fn a_bid_that_does_not_match_its_commitment_is_dropped_and_anyone_can_check() {
     let (engine, _, mut batch) = round("tender");
     batch.inputs[0].sealed[0][..4].fill(0);
     let (endings, _) = clear(&engine, &batch);
-    let (outputs, openings) = (engine.public(public(&endings[0])).unwrap(), engine.openings(public(&endings[0])).unwrap());
+    let (outputs, openings) =
+        (engine.public(public(&endings[0])).unwrap(), engine.openings(public(&endings[0])).unwrap());
     assert_ne!(outputs["price"], 0);
     assert_eq!(outputs["book"].as_array().unwrap().len(), openings.len() - 1);
 
@@ -107,12 +111,21 @@ fn no_bytes_make_a_bidder_panic() {
     let mut rng = StdRng::seed_from_u64(0);
     for name in ["capacity", "tender"] {
         let (engine, _, batch) = round(name);
-        let seat = Seat { window: WINDOW, auction: 0, parameters: &batch.auctions[0].parameters, party: Party::from_word(0) };
+        let seat = Seat {
+            window: WINDOW,
+            auction: 0,
+            parameters: &batch.auctions[0].parameters,
+            party: Party::from_word(0),
+        };
         let mut refused = 0;
         for _ in 0..5_000 {
-            let byte = |_| if rng.random_bool(0.05) { 255 } else { rng.random_range(0..8u8).saturating_sub(4) };
+            let byte =
+                |_| if rng.random_bool(0.05) { 255 } else { rng.random_range(0..8u8).saturating_sub(4) };
             let bytes: Vec<u8> = (0..40).map(byte).collect();
-            refused += [engine.public(&bytes), engine.finish(&seat, &bytes)].iter().filter(|read| read.is_err()).count();
+            refused += [engine.public(&bytes), engine.finish(&seat, &bytes)]
+                .iter()
+                .filter(|read| read.is_err())
+                .count();
         }
         assert!(refused > 0);
     }
