@@ -10,7 +10,7 @@ use super::{
 };
 use bulkhead_language::{
     Diagnostic, Span,
-    ir::{Program, Var},
+    ir::{Op, Program, Var},
 };
 use std::collections::{BTreeMap, VecDeque};
 
@@ -20,6 +20,8 @@ const MAX_NAMES: usize = 8;
 /// Nodes in the order of the flow, from the source to the value that failed.
 pub struct Chain {
     half: Half,
+    /// Whether the demand was that some bidder may read it.
+    for_bidder: bool,
     /// Each with whether the flow into it was implicit.
     steps: Vec<(Node, bool)>,
 }
@@ -51,7 +53,7 @@ impl Chain {
             }
         }
         let steps = std::iter::successors(Some((source, false)), |(node, _)| onward[node]).collect();
-        Self { half, steps }
+        Self { half, for_bidder: half == Half::Read && bound.principals().next().is_some(), steps }
     }
 
     /// Whether the source only picks among values, by a condition that the author wrote.
@@ -59,12 +61,12 @@ impl Chain {
         self.decision(program).is_some()
     }
 
-    fn decision(&self, program: &Program) -> Option<Var> {
-        let variable = |node: Node| program.variables.get(node);
-        let authored = |node| variable(node).is_some_and(|found| program[found.site].span.is_authored());
-        let step =
-            self.steps.windows(2).find(|pair| pair[1].1 && authored(pair[1].0) && authored(pair[0].0))?;
-        Some(Var(step[0].0 as u32))
+    fn decision(&self, program: &Program) -> Option<Span> {
+        let written = |node: Node| {
+            Some(program[program.variables.get(node)?.site].span).filter(|span| span.is_authored())
+        };
+        let mut choices = self.steps.windows(2).filter(|pair| pair[1].1);
+        choices.find_map(|pair| written(pair[1].0).map(|choice| written(pair[0].0).unwrap_or(choice)))
     }
 
     /// The first call on the way of a function that the author wrote.
@@ -78,7 +80,11 @@ impl Chain {
     /// What to call the source.
     pub fn source(&self, program: &Program) -> String {
         let first = self.steps.first().and_then(|&(node, _)| name(program, node));
-        first.map_or("a value".into(), |name| format!("`{name}`"))
+        let mut random = false;
+        program.visit(|statement| {
+            random |= statement.op == Op::Random && statement.results[0].index() == self.steps[0].0
+        });
+        first.map_or(if random { "a random value" } else { "a value" }.into(), |name| format!("`{name}`"))
     }
 
     /// Marks where the chain starts and where it turns implicit, and lists the names along it.
@@ -95,7 +101,7 @@ impl Chain {
             };
             error = error.related(program.authored(variable.site), text);
         }
-        let decision = self.decision(program).map(|condition| program.authored(program[condition].site));
+        let decision = self.decision(program);
         for (span, text) in
             [(decision, "it decides this choice"), (self.call(program), "it passes through this call")]
         {
@@ -105,10 +111,26 @@ impl Chain {
                 error = error.related(span, text);
             }
         }
+        if let Some(surprise) = self.surprise(program, labels) {
+            error = error.note(surprise);
+        }
         match self.names(program).as_slice() {
             [] | [_] => error,
             names => error.note(format!("it flows {}", names.join(" -> "))),
         }
+    }
+
+    /// Why a party may not read what seems to be its own.
+    fn surprise(&self, program: &Program, labels: &Labels) -> Option<&'static str> {
+        let owner =
+            labels.solution[self.steps[0].0].readers.principals().next().filter(|_| self.for_bidder)?;
+        if self.steps.iter().any(|&(node, _)| node >= program.variables.len()) {
+            return Some(
+                "lasting state goes to the next round's auction of this number, whose parties may be others",
+            );
+        }
+        (!labels.parties.is_fixed(owner))
+            .then_some("each sender may read its own bids only, and this can depend on another's")
     }
 
     fn names(&self, program: &Program) -> Vec<String> {

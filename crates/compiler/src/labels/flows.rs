@@ -104,11 +104,18 @@ impl Labels {
         self.hardened.get(&column)
     }
 
-    /// The party in a variable, or in each row of it, wherever `when` holds.
+    /// The party in a variable, or in each row of it, under all the names that it has wherever `when` holds.
     pub fn party(&mut self, party: Var, when: Option<Var>) -> Formula {
         let identities =
             self.parties.identities(self.parties.name(party), when.map(|when| self.parties.name(when)));
         Formula::coalition(identities.into_iter().map(Member::This).collect())
+    }
+
+    /// Whoever is that party under any of its names.
+    pub(super) fn any_alias(&mut self, party: Var, when: Option<Var>) -> Formula {
+        let identities =
+            self.parties.identities(self.parties.name(party), when.map(|when| self.parties.name(when)));
+        identities.into_iter().fold(Formula::no_one(), |so_far, alias| so_far.or(&Formula::party(alias)))
     }
 
     /// The party in the row of `parties` that a body is running on. The body is known by any of its parameters.

@@ -162,7 +162,7 @@ impl Rules<'_> {
             if let Some(Failure { chain, source, culprit }) = self.unreadable(seen, &vouching) {
                 let message = format!("{culprit} would vouch for what it cannot read");
                 let error = Diagnostic::new("opaque-endorse", self.at, message)
-                    .here(format!("it has a say in this, which also depends on {source}"))
+                    .here(format!("it has a say in this value, and may not read {source}"))
                     .help("endorse each input on its own, before it meets any secret of another's");
                 self.refuse_with(error, &chain);
             }
@@ -233,10 +233,10 @@ impl Rules<'_> {
             );
         }
         let audience = to.map_or_else(Formula::anyone, |to| self.labels.party(to, when));
-        let corrupters = match trust {
-            Some(clause) => self.output_trust(clause),
-            None if to.is_some() => audience.or(&self.labels.least.corrupters),
-            None => self.labels.least.corrupters.clone(),
+        let corrupters = match (trust, to) {
+            (Some(clause), _) => self.output_trust(clause),
+            (None, Some(to)) => self.labels.any_alias(to, when).or(&self.labels.least.corrupters),
+            (None, None) => self.labels.least.corrupters.clone(),
         };
         for &value in values {
             self.no_leak(value, &audience, &format!("output `{name}` hands it over"));
@@ -256,7 +256,7 @@ impl Rules<'_> {
 
     /// Everyone sees an abort, and nobody but the guilty party may bring it about.
     fn abort(&mut self, guilty: Var, when: Option<Var>) {
-        let itself = self.labels.party(guilty, when).or(&self.labels.least.corrupters);
+        let itself = self.labels.any_alias(guilty, when).or(&self.labels.least.corrupters);
         for cause in when.into_iter().chain([guilty]) {
             self.public(
                 cause,

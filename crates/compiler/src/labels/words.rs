@@ -53,7 +53,7 @@ impl<'a> Words<'a> {
                 Member::Any(role) => self.role(role).into(),
                 Member::Every(role) => format!("all of {}", self.role(role)),
             });
-            let operators = (coalition.operators > 0).then(|| format!("{} operators", coalition.operators));
+            let operators = (coalition.operators > 0).then(|| operators(coalition.operators.into()));
             distinct(members.chain(operators)).join(" & ")
         });
         or_else(distinct(terms).join(" | "), "nobody")
@@ -71,7 +71,7 @@ impl<'a> Words<'a> {
                 Member::Every(role) => self.role(role).into(),
             });
             let trusting = self.program.interface.committee.size() + 1 - usize::from(coalition.operators);
-            let operators = (coalition.operators > 0).then(|| format!("{trusting} operators"));
+            let operators = (coalition.operators > 0).then(|| operators(trusting));
             match &distinct(members.chain(operators))[..] {
                 parts @ [_, _, ..] if several => format!("({})", parts.join(" | ")),
                 parts => parts.join(" | "),
@@ -125,6 +125,10 @@ impl<'a> Words<'a> {
             (_, None) => "each".into(),
         }
     }
+}
+
+fn operators(count: usize) -> String {
+    format!("{count} operator{}", if count == 1 { "" } else { "s" })
 }
 
 fn distinct(all: impl Iterator<Item = String>) -> Vec<String> {

@@ -39,6 +39,10 @@ impl Needs {
         if is_pinned(op) && *op != Op::Random {
             self.pending.push(node);
         }
+        // A length that a secret decides is refused whether or not the list is used.
+        if matches!(op, Op::Range(_) | Op::Group { .. }) {
+            self.pending.push(results[0].index());
+        }
         let always = match op {
             Op::Map { lists, body } => {
                 self.pair(results, &body.yields);
