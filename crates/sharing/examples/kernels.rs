@@ -8,6 +8,10 @@ use bulkhead_sharing::{
 };
 use std::{hint::black_box, sync::Arc, time::Instant};
 
+// As in the product. A proof takes megabytes, which glibc would hand back to the kernel each time.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Prints the best of many runs, which is the figure least disturbed by other work on the machine.
 fn time<T>(what: &str, items: u64, mut work: impl FnMut() -> T) {
     let (began, mut best) = (Instant::now(), f64::MAX);

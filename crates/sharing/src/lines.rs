@@ -3,11 +3,11 @@
 //! This is plain Rust, and branches on no secret. It is all inlined, so that inside `kernel::vectorised` the
 //! compiler turns each operation on a line into one or two instructions.
 
-use crate::{GROUP_WORDS, Shares, field::Small};
+use crate::{GROUP_WORDS, Shares, field::Small, kernel::slab_dot};
 use bytemuck::{Pod, Zeroable};
 use std::{
     array::from_fn,
-    ops::{Add, BitAnd, BitOr, BitXor, Mul},
+    ops::{Add, BitAnd, BitOr, BitXor},
 };
 
 /// 512 bits. It needs no alignment, so a frame can be read where it lies.
@@ -106,8 +106,8 @@ impl Slab {
 
     /// Σ αᵗ aₜ bₜ: the three products of each lane, packed.
     #[inline(always)]
-    pub fn packed_products(a: &Trio, b: &Trio) -> Self {
-        Self::pack([a[0] * b[0], a[1] * b[1], a[2] * b[2]])
+    pub fn packed_products([first, second, third]: &Trio, b: &Trio) -> Self {
+        slab_dot([*first, second.times_alpha(), third.times_alpha().times_alpha()].iter().zip(b))
     }
 }
 
@@ -117,18 +117,6 @@ impl Add for Slab {
     #[inline(always)]
     fn add(self, other: Self) -> Self {
         Self([self.0[0] ^ other.0[0], self.0[1] ^ other.0[1], self.0[2] ^ other.0[2]])
-    }
-}
-
-impl Mul for Slab {
-    type Output = Self;
-
-    #[inline(always)]
-    fn mul(self, other: Self) -> Self {
-        let shifted = self.times_alpha();
-        self.times_bits(other.0[0])
-            + shifted.times_bits(other.0[1])
-            + shifted.times_alpha().times_bits(other.0[2])
     }
 }
 

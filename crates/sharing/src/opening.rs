@@ -8,7 +8,7 @@
 use crate::{
     GROUP_WORDS, Shares,
     field::{Small, subsets},
-    kernel::vectorised,
+    kernel::{slab_dot, vectorised},
     lines::Slab,
     shape::GROUP_BYTES,
 };
@@ -168,11 +168,9 @@ impl<'a> Polynomial<'a> {
 
     #[inline(always)]
     fn value(&self, target: usize, group: usize) -> Slab {
-        let mut sum = Slab::ZERO;
-        for ((_, vector), &weight) in self.base.iter().zip(&self.weights[target * self.base.len()..]) {
-            sum = sum + vector[group] * weight;
-        }
-        sum
+        slab_dot(
+            self.base.iter().map(|(_, vector)| &vector[group]).zip(&self.weights[target * self.base.len()..]),
+        )
     }
 
     #[inline(always)]

@@ -16,7 +16,7 @@
 use crate::{
     BlockName, Seeds, Shares,
     field::Small,
-    kernel::vectorised,
+    kernel::{slab_dot, vectorised},
     label::{Label, Part},
     lines::{Slab, Trio},
     opening::{self, Opened},
@@ -55,16 +55,26 @@ pub(crate) struct Factors {
     pub blinding: Slab,
 }
 
+/// The point x of the operator whose shares are meant, and x².
+pub(crate) struct Owner([Slab; 2]);
+
+impl Owner {
+    pub fn new(operator: OperatorId) -> Self {
+        let x = Small::point(operator);
+        Self([x, x * x].map(Slab::splat))
+    }
+}
+
 impl Draws {
     pub const EMPTY: Self = Self([Draw::EMPTY; 5]);
 
     /// An operator's shares are linear in the seeds' bits, so the weights alone say whose view this is.
     #[inline(always)]
-    pub fn factors(&self, weights: &Weights, owner: OperatorId) -> Factors {
+    pub fn factors(&self, weights: &Weights, owner: &Owner) -> Factors {
         let [a, b, r, u, v] = &self.0;
         // Each seed adds f(x) · x · (u + v x) to the sharing of zero, where u and v are whole elements.
-        let x = Slab::splat(Small::point(owner));
-        let zero = (Slab::pack(weights.apply(u)) + Slab::pack(weights.apply(v)) * x) * x;
+        let zero =
+            slab_dot([Slab::pack(weights.apply(u)), Slab::pack(weights.apply(v))].iter().zip(&owner.0));
         Factors { a: weights.apply(a), b: weights.apply(b), blinding: Slab::pack(weights.apply(r)) + zero }
     }
 }
@@ -100,10 +110,10 @@ impl Block {
         vectorised(
             #[inline(always)]
             || {
-                let mut draws = Draws::EMPTY;
+                let (mut draws, owner) = (Draws::EMPTY, Owner::new(self.seeds.operator()));
                 for group in 0..self.name.shape.block_groups() {
                     self.draw(group, &mut draws);
-                    let factors = draws.factors(&self.streams.weights, self.seeds.operator());
+                    let factors = draws.factors(&self.streams.weights, &owner);
                     let product = Slab::packed_products(&factors.a, &factors.b) + factors.blinding;
                     products.extend_from_slice(bytemuck::bytes_of(&product));
                     keep(&factors);

@@ -1,11 +1,16 @@
 //! The kernels for Ice Lake, Zen 4 and later. A vector holds four AES blocks or four field elements.
 
 pub use super::avx2::multiply;
-use super::{LANES, avx2};
-use crate::{Large, lines::Line, prf::Key};
+use super::{
+    LANES, PLANE_PAIRS,
+    avx2::{self, RoundKeys},
+};
+use crate::{
+    Large,
+    lines::{Line, Slab},
+};
 use bytemuck::cast;
 use std::arch::x86_64::*;
-use zeroize::ZeroizeOnDrop;
 
 pub fn detected() -> bool {
     is_x86_feature_detected!("avx512vbmi")
@@ -20,20 +25,18 @@ pub fn vectorised<T>(work: impl FnOnce() -> T) -> T {
     work()
 }
 
-#[derive(ZeroizeOnDrop)]
-pub struct RoundKeys([u128; 11]);
-
-#[target_feature(enable = "vaes")]
-pub fn expand(key: &Key) -> RoundKeys {
-    let mut keys = RoundKeys([u128::from_le_bytes(key.0); 11]);
-    for (round, constant) in [1, 2, 4, 8, 16, 32, 64, 128, 27, 54].into_iter().enumerate() {
-        // With four equal columns, a last round is only the S-box.
-        let last_word = _mm_set1_epi32(((keys.0[round] >> 96) as u32).rotate_right(8) as i32);
-        let substituted = _mm_cvtsi128_si32(_mm_aesenclast_si128(last_word, _mm_setzero_si128())) as u32;
-        let words = keys.0[round] ^ u128::from(substituted ^ constant);
-        keys.0[round + 1] = words ^ words << 32 ^ words << 64 ^ words << 96;
+#[inline]
+#[target_feature(enable = "avx512vbmi")]
+pub fn slab_dot<'a>(pairs: impl Iterator<Item = (&'a Slab, &'a Slab)>) -> Slab {
+    let mut sums = [_mm512_setzero_si512(); 5];
+    for (a, b) in pairs {
+        for (i, j) in PLANE_PAIRS {
+            sums[i + j] = _mm512_xor_si512(sums[i + j], _mm512_and_si512(cast(a.0[i]), cast(b.0[j])));
+        }
     }
-    keys
+    let [low, middle, high, third, fourth] = sums;
+    let middle = _mm512_xor_si512(middle, _mm512_xor_si512(third, fourth));
+    cast([_mm512_xor_si512(low, third), middle, _mm512_xor_si512(high, fourth)])
 }
 
 #[target_feature(enable = "avx512vbmi,vaes")]

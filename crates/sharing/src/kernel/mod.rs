@@ -3,7 +3,7 @@
 //! | level | AES | GF(2¹²⁶) | bytes to field elements | lines |
 //! | --- | --- | --- | --- | --- |
 //! | `avx512` | VAES | VPCLMULQDQ | GFNI | 512 bits |
-//! | `avx2` | the `aes` crate | PCLMULQDQ | tables | 256 bits |
+//! | `avx2` | AES-NI | PCLMULQDQ | tables | 256 bits |
 //! | `portable` | the `aes` crate | integer products | tables | the target's default |
 //!
 //! The tables are indexed by shares, so without GFNI a proof's timing depends on the cache.
@@ -16,7 +16,11 @@ mod avx2;
 mod avx512;
 mod portable;
 
-use crate::{Large, lines::Line, prf::Key};
+use crate::{
+    Large,
+    lines::{Line, Slab},
+    prf::Key,
+};
 use std::{cell::Cell, fmt};
 
 /// A set of kernels that this machine can run. There is no other way to get one, and every `unsafe` below
@@ -96,6 +100,15 @@ pub(crate) fn vectorised<T>(work: impl FnOnce() -> T) -> T {
     dispatch!(vectorised(work))
 }
 
+const PLANE_PAIRS: [(usize, usize); 9] =
+    [(0, 0), (0, 1), (0, 2), (1, 0), (1, 1), (1, 2), (2, 0), (2, 1), (2, 2)];
+
+/// Σ aᵢ bᵢ, lane by lane. The compiler makes poor work of this one by itself.
+#[inline(always)]
+pub(crate) fn slab_dot<'a>(pairs: impl Iterator<Item = (&'a Slab, &'a Slab)>) -> Slab {
+    dispatch!(slab_dot(pairs))
+}
+
 pub(crate) fn multiply(a: Large, b: Large) -> Large {
     dispatch!(multiply(a, b))
 }
@@ -124,7 +137,9 @@ pub(crate) struct Ciphers(CiphersAt);
 enum CiphersAt {
     Library(Vec<aes::Aes128Enc>),
     #[cfg(target_arch = "x86_64")]
-    Avx512(Vec<avx512::RoundKeys>),
+    Avx2(Vec<avx2::RoundKeys>),
+    #[cfg(target_arch = "x86_64")]
+    Avx512(Vec<avx2::RoundKeys>),
 }
 
 impl Ciphers {
@@ -132,12 +147,16 @@ impl Ciphers {
     pub const STEP: u128 = 12;
 
     pub fn new(keys: &[Key]) -> Self {
+        // SAFETY: this is called only at levels for which AES-NI was detected.
         #[cfg(target_arch = "x86_64")]
-        if let Level::Avx512 = LEVEL.get() {
-            // SAFETY: a level is current only if its features were detected.
-            return Self(CiphersAt::Avx512(keys.iter().map(|key| unsafe { avx512::expand(key) }).collect()));
-        }
-        Self(CiphersAt::Library(keys.iter().map(portable::expand).collect()))
+        let round_keys = || keys.iter().map(|key| unsafe { avx2::expand(key) }).collect();
+        Self(match LEVEL.get() {
+            Level::Portable => CiphersAt::Library(keys.iter().map(portable::expand).collect()),
+            #[cfg(target_arch = "x86_64")]
+            Level::Avx2 => CiphersAt::Avx2(round_keys()),
+            #[cfg(target_arch = "x86_64")]
+            Level::Avx512 => CiphersAt::Avx512(round_keys()),
+        })
     }
 
     /// Three lines of counter mode under each key. The counter's low 64 bits must not wrap.
@@ -146,6 +165,9 @@ impl Ciphers {
         match &self.0 {
             CiphersAt::Library(ciphers) => portable::encrypt(ciphers, counter, out),
             // SAFETY: this variant is made only at a level that was detected.
+            #[cfg(target_arch = "x86_64")]
+            CiphersAt::Avx2(keys) => unsafe { avx2::encrypt(keys, counter, out) },
+            // SAFETY: likewise.
             #[cfg(target_arch = "x86_64")]
             CiphersAt::Avx512(keys) => unsafe { avx512::encrypt(keys, counter, out) },
         }
@@ -229,6 +251,11 @@ mod tests {
                 cast_slice(&a).to_vec()
             });
         }
+    }
+
+    #[test]
+    fn slab_products_agree() {
+        all_levels_agree(|| bytes_of(&slab_dot(noise("a", 5).iter().zip(&noise("b", 5)))).to_vec());
     }
 
     #[test]

@@ -1,7 +1,11 @@
 //! The kernels in plain Rust. They define what the others must compute.
 
-use super::LANES;
-use crate::{Large, lines::Line, prf::Key};
+use super::{LANES, PLANE_PAIRS};
+use crate::{
+    Large,
+    lines::{Line, Slab},
+    prf::Key,
+};
 use aes::{
     Aes128Enc,
     cipher::{Array, BlockCipherEncrypt, KeyInit},
@@ -11,6 +15,18 @@ use std::array::from_fn;
 #[inline(always)]
 pub fn vectorised<T>(work: impl FnOnce() -> T) -> T {
     work()
+}
+
+#[inline(always)]
+pub fn slab_dot<'a>(pairs: impl Iterator<Item = (&'a Slab, &'a Slab)>) -> Slab {
+    // The coefficients of α⁰ to α⁴.
+    let mut sums = [Line::ZERO; 5];
+    for (a, b) in pairs {
+        for (i, j) in PLANE_PAIRS {
+            sums[i + j] = sums[i + j] ^ a.0[i] & b.0[j];
+        }
+    }
+    Slab([sums[0] ^ sums[3], sums[1] ^ sums[3] ^ sums[4], sums[2] ^ sums[4]])
 }
 
 pub fn expand(key: &Key) -> Aes128Enc {

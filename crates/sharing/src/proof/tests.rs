@@ -12,7 +12,7 @@ use crate::{
     fixture::*,
     lines::Slab,
     prf::Weights,
-    triples::{Block, Draws},
+    triples::{Block, Draws, Owner},
 };
 use bulkhead_primitives::{Committee, Digest, OperatorId, Signed};
 use std::collections::BTreeSet;
@@ -190,7 +190,10 @@ fn one_seed_hides_all_of_the_products_but_their_constant() {
         block.draw(group, &mut draws);
         let blinding = |owner| {
             draws
-                .factors(&Weights::new([holders.weight(Committee::Seven, owner)].into_iter()), owner)
+                .factors(
+                    &Weights::new([holders.weight(Committee::Seven, owner)].into_iter()),
+                    &Owner::new(owner),
+                )
                 .blinding
         };
         let slabs: Vec<Slab> = holders.members().map(blinding).collect();

@@ -9,7 +9,7 @@ use crate::{
     kernel::vectorised,
     lines::{Slab, Trio},
     prf::Weights,
-    triples::{Block, Draws},
+    triples::{Block, Draws, Owner},
 };
 use bulkhead_primitives::{Digest, Roster, Signed};
 use std::array::from_fn;
@@ -49,7 +49,7 @@ impl Block {
                 for group in 0..self.name.shape.block_groups() {
                     self.draw(group, &mut draws);
                     for check in &mut checks {
-                        let factors = draws.factors(&check.weights, check.claim.prover);
+                        let factors = draws.factors(&check.weights, &check.prover);
                         let place = group % chunk_groups;
                         (check.a[place], check.b[place]) = (factors.a, factors.b);
                         check.claimed[place] = factors.blinding + check.products[group];
@@ -70,6 +70,7 @@ struct Check<'a> {
     products: &'a [Slab],
     /// What turns our seeds' bits into our shares of the prover's shares.
     weights: Weights,
+    prover: Owner,
     masks: Masks,
     /// One for each step.
     challenges: Vec<Large>,
@@ -113,6 +114,7 @@ impl<'a> Check<'a> {
             claim,
             products,
             weights: Weights::new(both.map(|(theirs, ours)| theirs * ours)),
+            prover: Owner::new(claim.prover),
             masks: Masks::new(block, claim.prover, shared),
             challenges,
             a: vec![[Slab::ZERO; 3]; chunk],
