@@ -1,0 +1,164 @@
+//! Seven control nodes in the simulator, each with stand-ins for its workers.
+
+use crate::stand_in::{self, LIMITS, Told};
+use bulkhead_control::{Config, Error};
+use bulkhead_primitives::{Digest, OperatorId, SecretKey, Window, codec};
+use bulkhead_protocol::{
+    admin::{Phase, Reply, Request, Status},
+    fixtures::{self, operator_key},
+    genesis::{self, Contact},
+    motion::{Change, Motion, Program, Schedule},
+    operator::Policy,
+};
+use bulkhead_simulator::{Machine, World};
+use futures::future::{join_all, select_all};
+use parking_lot::Mutex;
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use tokio::sync::watch;
+
+pub const ALL: [u8; 7] = [0, 1, 2, 3, 4, 5, 6];
+pub const SHARDS: u16 = 2;
+
+pub struct Cluster {
+    pub world: World,
+    pub policy: Policy,
+    statuses: Mutex<BTreeMap<u8, watch::Receiver<Status>>>,
+    told: Mutex<BTreeMap<(u8, u8), Arc<Mutex<Told>>>>,
+    pub failures: Arc<Mutex<Vec<Error>>>,
+}
+
+fn admin_key() -> SecretKey {
+    SecretKey::from_seed(&[99; 32])
+}
+
+pub fn worker_address(operator: u8, worker: u8) -> String {
+    format!("w{operator}-{worker}:1")
+}
+
+pub fn program() -> Program {
+    fixtures::ledger(SHARDS).deployments()[0].program.clone()
+}
+
+pub fn deploy(program: Program) -> Motion {
+    Motion { serial: 0, change: Change::Deploy { program: program.into(), schedule: Schedule::BY_HAND } }
+}
+
+impl Cluster {
+    pub fn new(world: World) -> Self {
+        let (policy, statuses, told, failures) = Default::default();
+        Self { world, policy, statuses, told, failures }
+    }
+
+    /// Founds the cluster, with one worker for each operator, and deploys a program.
+    pub async fn start(&self) {
+        for operator in ALL {
+            self.boot(operator);
+            self.boot_worker(operator, 0);
+        }
+        self.ready(&ALL).await;
+        assert_eq!(self.approve(&ALL, deploy(program())).await, Reply::Enacted { serial: 0 });
+        self.until(|| ALL.iter().all(|&operator| self.told(operator, 0, |told| told.shards.len()) > 0)).await;
+    }
+
+    pub fn control(&self, operator: u8) -> Machine {
+        self.world.machine(&format!("c{operator}"))
+    }
+
+    pub fn worker(&self, operator: u8, worker: u8) -> Machine {
+        self.world.machine(&format!("w{operator}-{worker}"))
+    }
+
+    pub fn boot(&self, operator: u8) {
+        self.boot_on(&self.control(operator), operator);
+    }
+
+    pub fn boot_on(&self, machine: &Machine, operator: u8) {
+        let contact = |operator: u8| Contact {
+            key: operator_key(OperatorId(operator)).public().clone(),
+            control: format!("c{operator}:1"),
+            gateways: Vec::new(),
+        };
+        let config = Config {
+            cluster: genesis::Cluster { operators: ALL.map(contact).into() },
+            listen: format!("{}:1", machine.name()),
+            admin: admin_key().public().clone(),
+            workers: vec![worker_address(operator, 0)],
+            policy: self.policy,
+        };
+        let (host, (publish, status), failures) = (machine.boot(), watch::channel(Status::default()), self.failures.clone());
+        self.statuses.lock().insert(operator, status);
+        let node = bulkhead_control::run_watched(host.clone(), config, operator_key(OperatorId(operator)), publish);
+        host.spawn(async move {
+            let Err(error) = node.await;
+            failures.lock().push(error);
+        })
+        .detach();
+    }
+
+    pub fn boot_worker(&self, operator: u8, worker: u8) {
+        let (host, told) = (self.worker(operator, worker).boot(), Arc::<Mutex<Told>>::default());
+        self.told.lock().insert((operator, worker), told.clone());
+        host.spawn(stand_in::run(host.clone(), OperatorId(operator), worker_address(operator, worker), told)).detach();
+    }
+
+    pub fn status(&self, operator: u8) -> Status {
+        self.statuses.lock()[&operator].borrow().clone()
+    }
+
+    pub fn told<T>(&self, operator: u8, worker: u8, read: impl FnOnce(&Told) -> T) -> T {
+        read(&self.told.lock()[&(operator, worker)].lock())
+    }
+
+    pub async fn pass(&self, seconds: u64) {
+        self.world.sleep(Duration::from_secs(seconds)).await;
+    }
+
+    pub async fn until(&self, condition: impl Fn() -> bool) {
+        while !condition() {
+            self.world.sleep(Duration::from_millis(10)).await;
+        }
+    }
+
+    pub async fn ready(&self, operators: &[u8]) {
+        self.until(|| operators.iter().all(|&operator| self.status(operator).phase == Phase::Ready)).await;
+    }
+
+    pub fn took(&self, path: &str) -> u64 {
+        self.world.paths().get(path).copied().unwrap_or(0)
+    }
+
+    /// Asks as the operator's administrator, until there is an answer.
+    pub async fn ask(&self, operator: u8, request: Request) -> Reply {
+        let (host, key) = (self.world.host(), operator_key(OperatorId(operator)));
+        loop {
+            let attempt = async {
+                let mut link = host.connect(&format!("c{operator}:1"), &admin_key(), key.public(), LIMITS).await.ok()?;
+                link.sender.send(codec::encode(&request));
+                link.receiver.recv().await
+            };
+            match host.timeout(Duration::from_secs(1), attempt).await.flatten() {
+                Some(frame) => return codec::decode(&frame).unwrap(),
+                None => host.sleep(Duration::from_millis(100)).await,
+            }
+        }
+    }
+
+    /// The first answer.
+    pub async fn approve(&self, operators: &[u8], motion: Motion) -> Reply {
+        select_all(operators.iter().map(|&operator| Box::pin(self.ask(operator, Request::Approve(motion.clone()))))).await.0
+    }
+
+    /// Closes a round, and checks that these operators' first workers get one unbroken chain of heads up to it.
+    pub async fn clear(&self, operators: &[u8], round: u64) {
+        let window = Window { round, ..Window::first(0) };
+        join_all(operators.iter().map(|&operator| self.ask(operator, Request::Close(window)))).await;
+        let heads = |operator: u8| self.told(operator, 0, |told| told.heads.range(..=window).map(|(_, head)| head.clone()).collect::<Vec<_>>());
+        self.until(|| operators.iter().all(|&operator| heads(operator).len() as u64 == round + 1)).await;
+        let chain = heads(operators[0]);
+        assert!(operators.iter().all(|&operator| heads(operator) == chain));
+        chain.iter().fold(Digest::ZERO, |link, head| {
+            assert_eq!(head.previous, link);
+            head.link()
+        });
+    }
+}

@@ -1,0 +1,86 @@
+//! Control nodes under faults. All times are virtual, so they are the same on every machine.
+#![allow(clippy::unwrap_used)]
+
+mod cluster;
+mod coming_back;
+mod seeds;
+mod stand_in;
+mod workers;
+
+use bulkhead_primitives::OperatorId;
+use bulkhead_protocol::{
+    admin::Reply,
+    motion::{Change, Motion},
+};
+use bulkhead_simulator::{Simulation, Weather};
+use cluster::{ALL, Cluster, deploy, program};
+use rand::RngExt;
+use std::time::Duration;
+
+/// Set `BULKHEAD_SEEDS` to try more seeds than a test asks for.
+fn simulate(seeds: u64, test: impl AsyncFn(&mut Cluster)) {
+    let more = std::env::var("BULKHEAD_SEEDS").map_or(0, |count| count.parse().unwrap());
+    for seed in 0..seeds.max(more) {
+        println!("seed {seed}");
+        Simulation::new(seed).time_limit(Duration::from_secs(900)).run(async |world| {
+            let mut cluster = Cluster::new(world);
+            test(&mut cluster).await;
+            let failures = cluster.failures.lock();
+            assert!(failures.is_empty(), "{failures:?}");
+        });
+    }
+}
+
+#[test]
+fn the_ceremony_outlasts_crashes_at_any_moment() {
+    simulate(10, async |cluster| {
+        let mut random = cluster.world.rng();
+        ALL.into_iter().for_each(|operator| cluster.boot(operator));
+        for _ in 0..30 {
+            cluster.world.sleep(Duration::from_millis(random.random_range(0..30))).await;
+            cluster.boot(random.random_range(0..7));
+        }
+        cluster.ready(&ALL).await;
+        assert!(ALL.into_iter().all(|operator| cluster.status(operator).genesis == cluster.status(0).genesis));
+    });
+}
+
+#[test]
+fn the_status_says_who_holds_up_the_ceremony() {
+    simulate(1, async |cluster| {
+        (0..6).for_each(|operator| cluster.boot(operator));
+        cluster.pass(5).await;
+        assert_eq!(cluster.status(0).ceremony_awaits, Some(vec![OperatorId(6)]));
+    });
+}
+
+fn listing(first: u32) -> Motion {
+    let parameters = vec![vec![0; program().form.parameters]];
+    Motion { serial: first.into(), change: Change::List { deployment: 0, round: 0, first, parameters } }
+}
+
+#[test]
+fn a_motion_takes_five_approvals_and_waits_for_its_turn() {
+    simulate(2, async |cluster| {
+        cluster.start().await;
+        let (host, wait) = (cluster.world.host(), Duration::from_secs(5));
+        assert_eq!(host.timeout(wait, cluster.approve(&ALL, listing(1))).await, None);
+        assert_eq!(host.timeout(wait, cluster.approve(&ALL[..4], listing(0))).await, None);
+        assert_eq!(cluster.approve(&[6], listing(0)).await, Reply::Enacted { serial: 0 });
+        cluster.until(|| cluster.status(5).deployments[0].auctions == 2).await;
+
+        let again = Motion { serial: 1, ..deploy(program()) };
+        assert!(matches!(cluster.approve(&[0], again).await, Reply::Declined { .. }));
+    });
+}
+
+#[test]
+fn windows_are_published_in_one_order_in_a_storm_with_two_operators_dead() {
+    simulate(3, async |cluster| {
+        cluster.world.set_weather(Weather::STORMY);
+        cluster.start().await;
+        cluster.clear(&ALL, 0).await;
+        [0, 1].into_iter().for_each(|operator| cluster.control(operator).crash());
+        cluster.clear(&ALL[2..], 3).await;
+    });
+}

@@ -1,0 +1,98 @@
+use crate::{
+    cluster::{ALL, Cluster},
+    simulate,
+};
+use bulkhead_control::message::{Greeting, LIMITS, Message};
+use bulkhead_primitives::{Epoch, OperatorId, codec};
+use bulkhead_protocol::{admin::Request, fixtures::operator_key};
+use bulkhead_sharing::{Holders, Seed};
+use std::collections::BTreeMap;
+
+/// All 21, having checked that their holders agree.
+fn seeds(cluster: &Cluster, epoch: Epoch) -> BTreeMap<Holders, Seed> {
+    let mut all = BTreeMap::new();
+    for operator in ALL {
+        for (holders, seed) in cluster.told(operator, 0, |told| told.seeds[&epoch].clone()).iter() {
+            assert!(all.entry(holders).or_insert(seed.clone()) == seed);
+        }
+    }
+    all
+}
+
+fn seeds_on_disk(cluster: &Cluster, seeds: &BTreeMap<Holders, Seed>) -> usize {
+    let files: Vec<_> = cluster.control(0).image().folders.into_values().flat_map(BTreeMap::into_values).collect();
+    let is_there = |seed: &&Seed| {
+        let bytes = codec::encode(seed);
+        files.iter().any(|file| file.windows(bytes.len()).any(|window| window == bytes))
+    };
+    seeds.values().filter(is_there).count()
+}
+
+#[test]
+fn old_seeds_are_erased_once_no_window_needs_them() {
+    simulate(2, async |cluster| {
+        cluster.policy.old_seeds_s = 5;
+        cluster.start().await;
+        let old = seeds(cluster, 0);
+        for operator in 0..2 {
+            cluster.ask(operator, Request::Renew { epoch: 1 }).await;
+        }
+        cluster.pass(2).await;
+        assert_eq!(cluster.status(6).ceremony_awaits, None, "two operators cannot start a ceremony");
+        cluster.ask(2, Request::Renew { epoch: 1 }).await;
+        cluster.pass(2).await;
+        assert!(seeds(cluster, 1).values().all(|new| old.values().all(|old| old != new)));
+
+        // Round 2 is the first of the new epoch, and opens the secrets that round 1 left.
+        cluster.clear(&ALL, 1).await;
+        cluster.pass(10).await;
+        assert_eq!(seeds_on_disk(cluster, &old), 15);
+        cluster.clear(&ALL, 2).await;
+        cluster.pass(3).await;
+        assert_eq!(seeds_on_disk(cluster, &old), 15);
+        cluster.pass(3).await;
+        assert_eq!(seeds_on_disk(cluster, &old), 0);
+        assert!(cluster.told(0, 0, |told| told.seeds.keys().eq(&[1])));
+    });
+}
+
+#[test]
+fn the_old_epoch_goes_on_until_an_absent_operator_is_back() {
+    simulate(2, async |cluster| {
+        cluster.policy.epoch_s = 20;
+        cluster.start().await;
+        cluster.control(6).wipe();
+        cluster.pass(25).await;
+        cluster.clear(&ALL[..6], 0).await;
+        assert_eq!((cluster.status(0).epoch, cluster.status(0).ceremony_awaits), (0, Some(vec![OperatorId(6)])));
+        cluster.boot(6);
+        cluster.pass(10).await;
+        assert_eq!([0, 1].map(|epoch| seeds(cluster, epoch).len()), [21, 21]);
+    });
+}
+
+#[test]
+fn a_cheater_who_asks_for_seeds_gets_only_its_own() {
+    simulate(1, async |cluster| {
+        cluster.start().await;
+        let (host, cheater) = (cluster.control(6).boot(), OperatorId(6));
+        let (key, victim) = (operator_key(cheater), operator_key(OperatorId(0)));
+        let mut listener = host.listen("c6:1", &key).await.unwrap();
+        let mut hearing = loop {
+            let mut link = listener.accept().await.admit(LIMITS);
+            let greeting = link.receiver.recv().await;
+            if link.peer == *victim.public() && greeting == Some(codec::encode(&Greeting::Control)) {
+                break link;
+            }
+        };
+        let asking = host.connect("c0:1", &key, victim.public(), LIMITS).await.unwrap();
+        asking.sender.send(codec::encode(&Greeting::Control));
+        asking.sender.send(codec::encode(&Message::WantSeeds(0)));
+        loop {
+            if let Ok(Message::Seeds { seeds, .. }) = codec::decode(&hearing.receiver.recv().await.unwrap()) {
+                assert!(seeds.len() == 10 && seeds.iter().all(|(holders, _)| holders.contains(cheater)));
+                return;
+            }
+        }
+    });
+}

@@ -1,0 +1,102 @@
+//! A stand-in for a worker. It follows the feed, and forges the seals and results that a real one would earn.
+
+use bulkhead_host::{Host, Limits, Sender};
+use bulkhead_primitives::{Certificate, Digest, Epoch, OperatorId, Shard, Window, codec};
+use bulkhead_protocol::{
+    feed::{Counters, Feed, Report},
+    fixtures::{held_seal, operator_key, sign},
+    ledger::{Entry, Ledger, Stand},
+    results::{Cleared, Head},
+};
+use bulkhead_sharing::Seeds;
+use parking_lot::Mutex;
+use rand::RngExt;
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+pub const LIMITS: Limits = Limits { frame_bytes: 1 << 24, queue_bytes: 1 << 24 };
+
+/// All that one process has been told.
+#[derive(Default)]
+pub struct Told {
+    pub ledger: Option<Ledger>,
+    pub seeds: BTreeMap<Epoch, Seeds>,
+    /// Its shards of deployment 0, and whether each was fresh.
+    pub shards: BTreeMap<u16, bool>,
+    pub routes: BTreeMap<OperatorId, Vec<String>>,
+    pub heads: BTreeMap<Window, Head>,
+    closed: Option<Window>,
+}
+
+pub async fn run(host: Host, me: OperatorId, address: String, told: Arc<Mutex<Told>>) {
+    let (key, process) = (operator_key(me), Digest(host.rng().random()));
+    loop {
+        host.sleep(Duration::from_millis(50)).await;
+        let Ok(mut link) = host.connect(&format!("c{}:1", me.0), &key, key.public(), LIMITS).await else { continue };
+        link.sender.send(codec::encode(&Report::Hello { address: address.clone(), process }));
+        let (mut early, mut next, mut progress) = (BTreeMap::new(), 0u64, host.now());
+        while let Some(Some(frame)) = host.timeout(Duration::from_secs(2), link.receiver.recv()).await {
+            early.extend([codec::decode::<(u64, Feed)>(&frame).unwrap()]);
+            while let Some(feed) = early.remove(&next) {
+                let acts = matches!(feed, Feed::Close(_)) || matches!(feed, Feed::Tick) && next.is_multiple_of(2);
+                told.lock().take(feed);
+                if acts {
+                    told.lock().report(me, &link.sender);
+                }
+                (next, progress) = (next + 1, host.now());
+            }
+            if host.now().since(progress) > Duration::from_millis(300) {
+                break;
+            }
+        }
+    }
+}
+
+impl Told {
+    fn take(&mut self, feed: Feed) {
+        match feed {
+            Feed::Start { ledger, .. } => self.ledger = Ledger::restore(*ledger),
+            Feed::Entry(entry) => self.ledger.as_mut().unwrap().replay(&entry).unwrap(),
+            Feed::Seeds { epoch, seeds } => drop(self.seeds.insert(epoch, codec::decode(&seeds).unwrap())),
+            Feed::Erase { epoch } => drop(self.seeds.remove(&epoch)),
+            Feed::Routes { operator, workers, .. } => drop(self.routes.insert(operator, workers)),
+            Feed::Assign { index, fresh, .. } => _ = self.shards.entry(index).or_insert(fresh),
+            Feed::Release { index, .. } => _ = self.shards.remove(&index),
+            Feed::Close(window) => self.closed = self.closed.max(Some(window)),
+            Feed::Published(publication) => {
+                assert!(publication.is_covered());
+                self.heads.insert(publication.head.statement.window, publication.head.statement);
+            }
+            Feed::Tick => {}
+        }
+    }
+
+    fn report(&self, me: OperatorId, control: &Sender) {
+        let send = |report: Report| control.send(codec::encode(&report));
+        send(Report::Alive(Counters::default()));
+        send(Report::Serving(self.shards.keys().map(|&index| (0, index)).collect()));
+        let Some((ledger, deployment)) = self.ledger.as_ref().and_then(|ledger| Some((ledger, ledger.deployment(0)?))) else {
+            return;
+        };
+        let from = self.heads.keys().fold(Window::first(0), |next, &has| if has == next { deployment.after(has) } else { next });
+        for &index in self.shards.keys() {
+            if deployment.stand(from) != Stand::Open {
+                send(Report::WantPublished { from, index });
+            }
+            for window in deployment.windows().filter(|window| *window >= from) {
+                let shard = window.shard(index);
+                if deployment.stand(window) == Stand::Agreed {
+                    send(Report::Cleared(cleared(ledger, shard)));
+                } else if Some(window) <= self.closed && ledger.seals(shard).iter().all(|seal| seal.signer != me) {
+                    send(Report::Submit(Entry::Seal(held_seal(ledger, shard, me))));
+                }
+            }
+        }
+    }
+}
+
+fn cleared(ledger: &Ledger, shard: Shard) -> Certificate<Cleared> {
+    let (committee, results) = (ledger.roster().committee(), Digest::of("results", &shard));
+    let cleared = Cleared { shard, agreed_set: Digest::ZERO, results, carry: Digest::ZERO, and_gates: 0 };
+    let votes: Vec<_> = committee.operators().map(|signer| sign(ledger, signer, cleared.clone())).collect();
+    Certificate::gather(&cleared, &votes, committee).unwrap()
+}

@@ -1,0 +1,55 @@
+use crate::{
+    cluster::{ALL, Cluster, worker_address},
+    simulate,
+};
+use bulkhead_primitives::OperatorId;
+use bulkhead_protocol::admin::Request;
+
+fn loads(cluster: &Cluster, operator: u8) -> [usize; 2] {
+    [0, 1].map(|worker| cluster.told(operator, worker, |told| told.shards.len()))
+}
+
+#[test]
+fn a_worker_is_added_drained_and_lost_and_peers_learn_each_route() {
+    simulate(2, async |cluster| {
+        cluster.start().await;
+        cluster.boot_worker(3, 1);
+        cluster.until(|| loads(cluster, 3) == [1, 1]).await;
+        assert!(cluster.told(3, 1, |told| told.shards.values().all(|fresh| !fresh)));
+        cluster.clear(&ALL, 0).await;
+
+        cluster.ask(3, Request::Drain { worker: worker_address(3, 0), drain: true }).await;
+        cluster.until(|| loads(cluster, 3) == [0, 2]).await;
+        cluster.pass(1).await;
+        assert_eq!(cluster.told(0, 0, |told| told.routes[&OperatorId(3)].clone()), [1, 1].map(|it| worker_address(3, it)));
+
+        cluster.worker(3, 1).crash();
+        cluster.ask(3, Request::Drain { worker: worker_address(3, 0), drain: false }).await;
+        cluster.until(|| loads(cluster, 3)[0] == 2).await;
+        cluster.clear(&ALL, 1).await;
+    });
+}
+
+#[test]
+fn a_shard_stays_put_when_three_operators_lose_it_at_once() {
+    simulate(2, async |cluster| {
+        cluster.start().await;
+        (0..3).for_each(|operator| cluster.worker(operator, 0).crash());
+        cluster.pass(5).await;
+        (0..3).for_each(|operator| cluster.boot_worker(operator, 1));
+        cluster.pass(30).await;
+        assert_eq!(cluster.took("shard-moved"), 0);
+
+        cluster.boot_worker(0, 0);
+        cluster.until(|| (1..3).all(|operator| loads(cluster, operator)[1] == 2)).await;
+    });
+}
+
+#[test]
+fn when_all_operators_add_a_worker_at_once_all_get_to_move() {
+    simulate(2, async |cluster| {
+        cluster.start().await;
+        ALL.into_iter().for_each(|operator| cluster.boot_worker(operator, 1));
+        cluster.until(|| ALL.into_iter().all(|operator| loads(cluster, operator) == [1, 1])).await;
+    });
+}
