@@ -2,9 +2,9 @@
 
 use crate::{
     Error, Seat,
-    message::{self, Greeting, Message},
+    message::{self, Greeting, Message, RATION_BYTES, RATION_PERIOD},
 };
-use bulkhead_host::{Event, Host, Inbox, Incoming, Limits, Link, Listener, Mesh, Sender, Task};
+use bulkhead_host::{Event, Host, Inbox, Incoming, Limits, Link, Listener, Mesh, Ration, Sender, Task};
 use bulkhead_primitives::{Digest, OperatorId, PublicKey, codec};
 use bulkhead_protocol::{admin, feed::Report};
 use std::collections::{BTreeMap, VecDeque};
@@ -38,6 +38,8 @@ pub(crate) struct WorkerLink {
 pub(crate) struct Door {
     mesh: Mesh,
     inbox: Inbox,
+    host: Host,
+    ration: Ration<(OperatorId, &'static str)>,
     visits: mpsc::Receiver<Visit>,
     _porter: Task,
 }
@@ -78,7 +80,8 @@ impl Door {
             log: log.0.clone(),
             visits: sender,
         };
-        Ok((Self { mesh, inbox, visits, _porter: host.spawn(porter.run(listener)) }, log))
+        let ration = Ration::new(RATION_PERIOD);
+Ok((Self { mesh, inbox, host: host.clone(), ration, visits, _porter: host.spawn(porter.run(listener)) }, log))
     }
 
     /// Cancelling this loses nothing.
@@ -91,13 +94,21 @@ impl Door {
                     Event::Connected => return Visit::Connected(from),
                     Event::Disconnected => {}
                     Event::Frame(frame) => {
-                        if let Ok(message) = codec::decode(&frame) {
+                        if let Some(message) = self.admit(from, &frame) {
                             return Visit::Peer(from, message);
                         }
                     }
                 },
             }
         }
+    }
+
+    fn admit(&mut self, from: OperatorId, frame: &[u8]) -> Option<Box<Message>> {
+        let now = self.host.now();
+        let frame = self.ration.take(now, (from, "bytes"), frame.len(), RATION_BYTES).then_some(frame)?;
+        let message: Box<Message> = codec::decode(frame).ok()?;
+        let (kind, limit) = message.ration();
+        self.ration.take(now, (from, kind), 1, limit).then_some(message)
     }
 
     pub fn send(&self, to: OperatorId, message: &Message) {

@@ -8,8 +8,9 @@ use bulkhead_protocol::{
 };
 use bulkhead_sharing::{Holders, Seed};
 use serde::{Deserialize, Serialize};
+use std::time::Duration;
 
-pub const LIMITS: Limits = Limits { frame_bytes: 8 << 20, queue_bytes: 16 << 20 };
+pub const LIMITS: Limits = Limits { frame_bytes: 2 << 20, queue_bytes: 8 << 20 };
 
 /// The first frame on a link between control nodes. The log has links of its own, so that no vote waits
 /// behind anything else.
@@ -47,6 +48,26 @@ pub enum Message {
     /// In order.
     Published(Vec<Published>),
     Standing(Vec<Standing>),
+}
+
+pub(crate) const RATION_PERIOD: Duration = Duration::from_millis(100);
+/// How many bytes are read from one peer in a period.
+pub(crate) const RATION_BYTES: usize = 4 << 20;
+
+impl Message {
+    /// The ration that it counts against, and how many one peer may send in a period. The rest are as good as
+    /// lost. What a cheater can provoke from an honest peer never shares a ration with that peer's results.
+    pub(crate) fn ration(&self) -> (&'static str, usize) {
+        match self {
+            Self::Founding(_) | Self::Founded(_) | Self::Renewing { .. } => ("ceremony", 32),
+            Self::WantSeeds(_) | Self::Seeds { .. } => ("seeds", 32),
+            Self::Approvals(_) => ("approvals", 256),
+            Self::Cleared(_) => ("shards", 1024),
+            Self::Head(_) | Self::Published(_) => ("windows", 128),
+            Self::WantPublished(_) => ("questions", 8),
+            Self::Standing(_) => ("standing", 16),
+        }
+    }
 }
 
 /// All that one operator has to say to another in a ceremony, so far.

@@ -19,6 +19,7 @@ mod journal;
 mod link;
 mod mesh;
 mod outbox;
+mod ration;
 mod real;
 mod task;
 
@@ -27,6 +28,7 @@ pub use journal::{DiskError, Journal};
 pub use link::{Incoming, Limits, Link, Listener, Receiver};
 pub use mesh::{Inbox, Mesh};
 pub use outbox::Sender;
+pub use ration::Ration;
 pub use real::{Runtime, Threads};
 pub use task::{Task, Tasks};
 

@@ -49,9 +49,9 @@ impl Block {
     }
 }
 
-/// What an entry counts for against every limit. Tiny entries are not free.
+/// What an entry counts for against every limit. However tiny, it costs everyone a signature check.
 pub(crate) fn weight(entry: &[u8]) -> usize {
-    entry.len() + 256
+    entry.len() + 1024
 }
 
 /// Blocks that became final together: nearly always just one. Operators may group them differently.

@@ -5,6 +5,7 @@ use bulkhead_host::Limits;
 use bulkhead_primitives::Time;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use std::time::Duration;
 
 pub const LIMITS: Limits = Limits { frame_bytes: 2 * BLOCK_BYTES_MAX, queue_bytes: 8 * BLOCK_BYTES_MAX };
 
@@ -26,6 +27,24 @@ pub enum Message {
     Pulse(Pulse),
     /// The answer to the pulse that was sent at this time.
     Echo(Time),
+}
+
+pub(crate) const RATION_PERIOD: Duration = Duration::from_millis(100);
+/// How many bytes of large frames are read from one peer in a period.
+pub(crate) const RATION_BYTES: usize = 4 * BLOCK_BYTES_MAX;
+
+impl Message {
+    /// The ration that it counts against, and how many one peer may send in a period: many times what an
+    /// honest one does. The rest are as good as lost.
+    pub(crate) fn ration(&self) -> (&'static str, usize) {
+        match self {
+            Self::Engine(..) => ("engine", 2048),
+            Self::Entry { .. } => ("entries", 4096),
+            Self::Block(_) | Self::Finals(_) => ("blocks", 512),
+            Self::Want(_) | Self::Since(_) => ("questions", 16),
+            Self::Pulse(_) | Self::Echo(_) => ("pulses", 256),
+        }
+    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

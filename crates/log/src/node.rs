@@ -12,12 +12,13 @@ use crate::{
     chain::{Chain, Step},
     engine::{Call, Engine, Memory, Rules, Turn},
     leader,
+    message::RATION_PERIOD,
     pace::{Outlook, Pace},
     peers::Peers,
     pool::Pool,
     shelf::{Keep, Shelf},
 };
-use bulkhead_host::{Host, Inbox, Mesh, Task};
+use bulkhead_host::{Host, Inbox, Mesh, Ration, Task};
 use bulkhead_primitives::{Digest, OperatorId, Time, codec};
 use bytes::Bytes;
 use std::{
@@ -45,6 +46,7 @@ pub(crate) struct Node {
     chain: Chain,
     pool: Pool,
     peers: Peers,
+    ration: Ration<(OperatorId, &'static str)>,
     pace: Pace,
     disk: Disk,
     memory: Memory,
@@ -112,6 +114,7 @@ impl Node {
             peers: Peers::new(committee, config.me, config.timing),
             pace: Pace::new(committee, config.timing, tip + 1),
             status: watch::Sender::new(Status { tip, view: tip + 1, ..Status::default() }),
+            ration: Ration::new(RATION_PERIOD),
             forgot_votes: false,
             vote_from: None,
             engine: None,

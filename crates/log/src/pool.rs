@@ -8,7 +8,7 @@ use bulkhead_primitives::{Committee, Digest, OperatorId, Time};
 use bytes::Bytes;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-const ACCOUNT_BYTES_MAX: usize = 32 << 20;
+const ACCOUNT_BYTES_MAX: usize = 16 << 20;
 const REFILL_BYTES_PER_SECOND: f64 = (256 << 10) as f64;
 const REMEMBERED_MAX: usize = 8192;
 /// An entry is sent again after 2, 4 and 8 pulses, and then after every 8.

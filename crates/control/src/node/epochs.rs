@@ -161,6 +161,9 @@ impl Node {
                 self.epochs.held.insert(epoch, seeds);
             }
         }
+        if !self.rejoin.is_caught_up() {
+ return Ok(());
+}
         let (now, needed) = (self.seat.host.now(), self.oldest_needed_epoch());
         let keep_for = Duration::from_secs(self.seat.config.policy.old_seeds_s);
         let mut expired: Vec<Epoch> =

@@ -4,14 +4,14 @@
 //! checking it itself. Peers exchange signatures and never motions, so no peer can make a node compile or
 //! store anything. Approvals live in memory: after a restart the administrator approves again.
 
-use super::Node;
+use super::{Node, publishing::SHARDS_IN_A_FRAME};
 use crate::message::Message;
 use bulkhead_host::{Sender, Task};
-use bulkhead_primitives::{Certificate, Digest, OperatorId, Signature, Statement, codec};
+use bulkhead_primitives::{Certificate, Committee, Digest, OperatorId, Signature, Statement, codec};
 use bulkhead_protocol::{
     admin::{MOTION_BYTES_MAX, Reply},
     ledger::{Entry, Rejection},
-    motion::Motion,
+    motion::{Change, Motion},
 };
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -84,11 +84,19 @@ impl Motions {
     }
 }
 
-fn check(motion: &Motion) -> Verdict {
+fn check(motion: &Motion, committee: Committee) -> Verdict {
     if codec::encode(motion).len() > MOTION_BYTES_MAX {
         return Err(format!("a motion may have {MOTION_BYTES_MAX} bytes at most; split it"));
     }
-    Ok(())
+    let Change::Deploy { program, .. } = &motion.change else { return Ok(()) };
+    if usize::from(program.shards) > SHARDS_IN_A_FRAME {
+        return Err(format!("a deployment may have {SHARDS_IN_A_FRAME} shards at most"));
+    }
+    let engine = bulkhead_deployment::load(program).map_err(|error| error.to_string())?;
+    match engine.program().interface().committee {
+        declared if declared == committee => Ok(()),
+        declared => Err(format!("the program is for {} operators, not {}", declared.size(), committee.size())),
+    }
 }
 
 impl Node {
@@ -102,9 +110,9 @@ impl Node {
             return Some(Reply::Declined { serial, reason: "too many motions are waiting already".into() });
         }
         let pending = self.motions.pending.entry(digest).or_insert_with(|| {
-            let copy = motion.clone();
+            let (copy, committee) = (motion.clone(), self.seat.committee);
             let (listeners, approvals) = Default::default();
-            let check = Some(self.seat.host.compute(move || check(&copy)));
+            let check = Some(self.seat.host.compute(move || check(&copy, committee)));
             Pending { motion, listeners, check, approvals, ripe_beats: 0, submitted: false }
         });
         pending.listeners.push_front(admin.clone());

@@ -9,7 +9,7 @@ use super::Node;
 use crate::{
     Error,
     chronicle::{Chronicle, tree},
-    message::{Message, Published},
+    message::{LIMITS, Message, Published},
 };
 use bulkhead_primitives::{Certificate, DeploymentId, OperatorId, Shard, Signed, Window};
 use bulkhead_protocol::{
@@ -23,6 +23,8 @@ const ROUNDS_REMEMBERED: u64 = 4;
 /// How far past the first unpublished window a peer's certificates and signatures are kept.
 const ROUNDS_AHEAD_MAX: u64 = 2;
 const WINDOWS_AT_ONCE_MAX: usize = 16;
+/// Each takes up to 128 bytes. No deployment may have more.
+pub(super) const SHARDS_IN_A_FRAME: usize = LIMITS.frame_bytes / 256;
 
 /// One deployment's results.
 pub(super) struct Series {
@@ -189,9 +191,8 @@ impl Node {
             .round
             .saturating_mul(deployment.program.form.stages.into())
             .saturating_add(from.stage.into());
-        // About 110 bytes for each shard, and a frame must hold them.
         let count =
-            (usize::from(u16::MAX) / usize::from(deployment.program.shards)).clamp(1, WINDOWS_AT_ONCE_MAX);
+            (SHARDS_IN_A_FRAME / usize::from(deployment.program.shards)).clamp(1, WINDOWS_AT_ONCE_MAX);
         series.chronicle.read(skipped, count).await
     }
 

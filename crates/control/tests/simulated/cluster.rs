@@ -5,15 +5,17 @@ use bulkhead_control::{Config, Error};
 use bulkhead_primitives::{Digest, OperatorId, SecretKey, Window, codec};
 use bulkhead_protocol::{
     admin::{Phase, Reply, Request, Status},
-    fixtures::{self, operator_key},
+    fixtures::operator_key,
     genesis::{self, Contact},
     motion::{Change, Motion, Program, Schedule},
     operator::Policy,
 };
+use bulkhead_engine::Engine;
+use bulkhead_sharing::Shape;
 use bulkhead_simulator::{Machine, World};
 use futures::future::{join_all, select_all};
 use parking_lot::Mutex;
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::{Arc, LazyLock}, time::Duration};
 use tokio::sync::watch;
 
 pub const ALL: [u8; 7] = [0, 1, 2, 3, 4, 5, 6];
@@ -36,7 +38,12 @@ pub fn worker_address(operator: u8, worker: u8) -> String {
 }
 
 pub fn program() -> Program {
-    fixtures::ledger(SHARDS).deployments()[0].program.clone()
+    static PROGRAM: LazyLock<Program> = LazyLock::new(|| {
+        let source = include_str!("../../../../examples/lane.bh");
+        let compiled = bulkhead_compiler::compile(source, Default::default()).unwrap();
+        bulkhead_deployment::describe("lane", source, &Engine::new(compiled.into()), SHARDS, Shape::SMALL)
+    });
+    PROGRAM.clone()
 }
 
 pub fn deploy(program: Program) -> Motion {

@@ -10,7 +10,7 @@ mod workers;
 use bulkhead_primitives::OperatorId;
 use bulkhead_protocol::{
     admin::Reply,
-    motion::{Change, Motion},
+    motion::{Change, Motion, Program},
 };
 use bulkhead_simulator::{Simulation, Weather};
 use cluster::{ALL, Cluster, deploy, program};
@@ -71,6 +71,19 @@ fn a_motion_takes_five_approvals_and_waits_for_its_turn() {
 
         let again = Motion { serial: 1, ..deploy(program()) };
         assert!(matches!(cluster.approve(&[0], again).await, Reply::Declined { .. }));
+    });
+}
+
+#[test]
+fn an_operator_approves_no_program_that_it_has_not_checked_itself() {
+    simulate(1, async |cluster| {
+        ALL.into_iter().for_each(|operator| cluster.boot(operator));
+        let edits = [("= declassify price to {read: shipper | winner}", "= price"), ("<= terms.reserve", "< terms.reserve")];
+        for ((honest, edited), objection) in edits.into_iter().zip(["does not compile", "another program"]) {
+            let program = Program { source: program().source.replace(honest, edited), ..program() };
+            let reply = cluster.approve(&ALL, deploy(program)).await;
+            assert!(matches!(&reply, Reply::Declined { reason, .. } if reason.contains(objection)), "{reply:?}");
+        }
     });
 }
 

@@ -4,6 +4,7 @@ use super::{Node, Question};
 use crate::{
     BLOCK_BYTES_MAX, Block, Channel, Error, Final, Message, Place, Pulse, View, archive::Job, engine::Vote,
     leader,
+    message::RATION_BYTES,
 };
 use bulkhead_host::Event;
 use bulkhead_primitives::{OperatorId, codec};
@@ -11,6 +12,7 @@ use bytes::Bytes;
 
 /// How far ahead of our own view a leader's block is kept without our having asked for it.
 const VIEWS_AHEAD_MAX: View = 8;
+const SMALL_FRAME_BYTES: usize = 4096;
 const VOTE_BYTES_MAX: usize = 256;
 
 impl Node {
@@ -22,12 +24,22 @@ impl Node {
             Event::Disconnected => peer.disconnected(),
             Event::Frame(_) if peer.is_shunned(now) => {}
             Event::Frame(frame) => {
-                if let Ok(message) = codec::decode(&frame) {
+                if let Some(message) = self.admit(from, &frame) {
                     self.consider(from, message).await?;
                 }
             }
         }
         Ok(())
+    }
+
+    fn admit(&mut self, from: OperatorId, frame: &Bytes) -> Option<Message> {
+        let now = self.host.now();
+        if frame.len() > SMALL_FRAME_BYTES && !self.ration.take(now, (from, "bytes"), frame.len(), RATION_BYTES) {
+            return None;
+        }
+        let message: Message = codec::decode(frame).ok()?;
+        let (kind, limit) = message.ration();
+        self.ration.take(now, (from, kind), 1, limit).then_some(message)
     }
 
     async fn consider(&mut self, from: OperatorId, message: Message) -> Result<(), Error> {

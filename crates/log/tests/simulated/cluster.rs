@@ -10,6 +10,9 @@ use std::{sync::Arc, time::Duration};
 use tokio::sync::mpsc;
 
 pub const SIZE: usize = 7;
+/// Second processes with the keys of operators 0 and 1. While they run, so do two networks: each half
+/// listens to all, but the twins and operators 5 and 6 speak to the twins in place of the originals.
+pub const TWINS: [usize; 2] = [SIZE, SIZE + 1];
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Start {
@@ -22,6 +25,7 @@ pub enum Start {
 
 pub struct Cluster {
     pub world: World,
+    has_twins: bool,
     seats: Vec<Arc<Mutex<Seat>>>,
     /// The longest log that anyone has delivered.
     agreed: Arc<Mutex<Vec<Bytes>>>,
@@ -35,7 +39,7 @@ struct Seat {
 }
 
 fn key(index: usize) -> SecretKey {
-    SecretKey::from_seed(&[index as u8; 32])
+    SecretKey::from_seed(&[(index % SIZE) as u8; 32])
 }
 
 pub fn roster() -> Roster {
@@ -44,9 +48,14 @@ pub fn roster() -> Roster {
 
 impl Cluster {
     pub async fn start(world: World) -> Self {
+        Self::start_with(world, &[]).await
+    }
+
+    pub async fn start_with(world: World, twins: &[usize]) -> Self {
+        let (size, has_twins) = (SIZE + twins.len(), !twins.is_empty());
         let cluster =
-            Self { world, seats: (0..SIZE).map(|_| Arc::default()).collect(), agreed: Arc::default() };
-        (0..SIZE).for_each(|index| cluster.boot(index, Start::Voting));
+            Self { world, has_twins, seats: (0..size).map(|_| Arc::default()).collect(), agreed: Arc::default() };
+        (0..size).for_each(|index| cluster.boot(index, Start::Voting));
         cluster.world.sleep(Duration::from_secs(1)).await;
         cluster
     }
@@ -59,7 +68,8 @@ impl Cluster {
         let (host, (submissions, queue)) = (self.machine(index).boot(), mpsc::unbounded_channel());
         *self.seats[index].lock() = Seat { submissions: Some(submissions), ..Seat::default() };
         let (seat, agreed) = (self.seats[index].clone(), self.agreed.clone());
-        host.spawn(operate(host.clone(), index, start, queue, seat, agreed)).detach();
+        let twin_offset = if self.has_twins && index >= 5 { SIZE } else { 0 };
+        host.spawn(operate(host.clone(), (index, twin_offset), start, queue, seat, agreed)).detach();
     }
 
     pub fn status(&self, index: usize) -> Status {
@@ -94,17 +104,18 @@ impl Cluster {
 
 async fn operate(
     host: Host,
-    index: usize,
+    (index, twin_offset): (usize, usize),
     start: Start,
     mut submissions: mpsc::UnboundedReceiver<Bytes>,
     seat: Arc<Mutex<Seat>>,
     agreed: Arc<Mutex<Vec<Bytes>>>,
 ) {
-    let (me, roster) = (OperatorId(index as u8), roster());
+    let (me, roster) = (OperatorId((index % SIZE) as u8), roster());
     let (mesh, inbox) = Mesh::new(&host, &key(index), LIMITS, None);
     let _door = open_door(&host, index, mesh.clone()).await;
     for peer in roster.committee().peers(me) {
-        mesh.route(peer, &format!("m{}:1", peer.0), roster.key(peer).unwrap());
+        let machine = peer.index() + if peer.index() < TWINS.len() { twin_offset } else { 0 };
+mesh.route(peer, &format!("m{machine}:1"), roster.key(peer).unwrap());
     }
     let mut verifier = Verifier::new(&roster);
     let mut record = |delivered: &Final| {

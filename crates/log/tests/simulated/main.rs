@@ -5,7 +5,7 @@ mod cluster;
 
 use bulkhead_log::{ENTRY_BYTES_MAX, Timing};
 use bulkhead_simulator::{Simulation, Weather};
-use cluster::{Cluster, SIZE, Start};
+use cluster::{Cluster, SIZE, Start, TWINS};
 use rand::{RngExt, seq::SliceRandom};
 use std::time::Duration;
 
@@ -154,6 +154,23 @@ fn operators_lose_their_disks_in_turn_in_a_storm() {
             cluster.until(|| ALL.iter().all(|&index| cluster.status(index).voting)).await;
         }
     });
+}
+
+/// The method of Bano et al., "Twins: BFT systems made robust": two honest copies make one liar.
+#[test]
+fn two_operators_who_propose_and_vote_both_ways_neither_fork_nor_stop_the_log() {
+    for (seed, weather) in (0..).zip([Weather::CALM, Weather::CALM, Weather::STORMY, Weather::STORMY]) {
+        Simulation::new(seed).run(async |world| {
+            let cluster = Cluster::start_with(world, &TWINS).await;
+            cluster.world.set_weather(weather);
+            for turn in 0..20 {
+                for liar in [0, 1].into_iter().chain(TWINS) {
+                    cluster.submit(liar, format!("{liar} lies {turn}"));
+                }
+                cluster.order(&all_but(&[0, 1])).await;
+            }
+        });
+    }
 }
 
 #[test]
