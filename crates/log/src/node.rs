@@ -10,7 +10,7 @@ use crate::{
     Block, Config, Error, Final, Message, Place, Status, View,
     archive::{Archive, Job},
     chain::{Chain, Step},
-    engine::{Call, Engine, Memory, Rules, Turn},
+    engine::{Call, Engine, Memory, Rules, Turn, store},
     leader,
     message::RATION_PERIOD,
     pace::{Outlook, Pace},
@@ -49,6 +49,8 @@ pub(crate) struct Node {
     ration: Ration<(OperatorId, &'static str)>,
     pace: Pace,
     disk: Disk,
+    /// The host on which the engine keeps its votes.
+    votes: Host,
     memory: Memory,
     forgot_votes: bool,
     /// We vote as soon as the archive has synced this view.
@@ -107,9 +109,11 @@ impl Node {
         let tip = chain.tip().view;
         let (shelf, candidates) = Shelf::open(host, tip).await?;
         candidates.into_iter().for_each(|block| chain.add_candidate(block.place(), block));
+        let votes = store::open(host).await?;
         Ok(Self {
             host: host.clone(),
-            memory: Memory::read(host, &rules, tip).await?,
+            memory: Memory::read(&votes, &rules, tip).await?,
+votes,
             disk: Disk::start(host, &config, archive, shelf, tip),
             peers: Peers::new(committee, config.me, config.timing),
             pace: Pace::new(committee, config.timing, tip + 1),
@@ -189,7 +193,7 @@ impl Node {
             let (tip, certificate) = (self.chain.tip(), self.chain.certificate());
             tracing::info!(above = tip.view, "voting in the log");
             self.engine =
-                Some(Engine::start(&self.host, &self.rules, &self.config.key, &self.mesh, tip, certificate));
+                Some(Engine::start(&self.votes, &self.rules, &self.config.key, &self.mesh, tip, certificate));
             self.pace = Pace::new(self.config.roster.committee(), self.config.timing, tip.view + 1);
             self.pulse();
         }

@@ -38,6 +38,9 @@ pub mod bidder;
 pub mod admin;
 pub mod configure;
 pub mod control;
+pub mod drain;
+pub mod renew;
+pub mod status;
 pub mod keygen;
 pub mod worker;
 
@@ -67,6 +70,9 @@ subcommands! {
     Keygen => keygen,
     Worker => worker,
     Control => control,
+    Status => status,
+    Drain => drain,
+    Renew => renew,
 
     // For the shell.
     Completions => completions,

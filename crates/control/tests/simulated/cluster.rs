@@ -25,7 +25,7 @@ pub struct Cluster {
     pub world: World,
     pub policy: Policy,
     statuses: Mutex<BTreeMap<u8, watch::Receiver<Status>>>,
-    told: Mutex<BTreeMap<(u8, u8), Arc<Mutex<Told>>>>,
+    told: Mutex<BTreeMap<String, Arc<Mutex<Told>>>>,
     pub failures: Arc<Mutex<Vec<Error>>>,
 }
 
@@ -104,7 +104,7 @@ impl Cluster {
 
     pub fn boot_worker(&self, operator: u8, worker: u8) {
         let (host, told) = (self.worker(operator, worker).boot(), Arc::<Mutex<Told>>::default());
-        self.told.lock().insert((operator, worker), told.clone());
+        self.told.lock().insert(worker_address(operator, worker), told.clone());
         host.spawn(stand_in::run(host.clone(), OperatorId(operator), worker_address(operator, worker), told)).detach();
     }
 
@@ -113,7 +113,7 @@ impl Cluster {
     }
 
     pub fn told<T>(&self, operator: u8, worker: u8, read: impl FnOnce(&Told) -> T) -> T {
-        read(&self.told.lock()[&(operator, worker)].lock())
+        read(&self.told.lock()[&worker_address(operator, worker)].lock())
     }
 
     pub async fn pass(&self, seconds: u64) {

@@ -3,6 +3,7 @@
 mod calls;
 mod clock;
 mod rules;
+pub(crate) mod store;
 mod wire;
 
 pub(crate) use calls::{Call, Turn};
@@ -53,7 +54,7 @@ pub(crate) struct Engine {
 }
 
 impl Engine {
-    /// Starts to vote above `tip`, which has this certificate unless it is the genesis.
+    /// Starts to vote above `tip`, which has this certificate unless it is the genesis. `host` has the [`store`].
     pub fn start(
         host: &Host,
         rules: &Rules,

@@ -1,0 +1,22 @@
+use super::status::Operators;
+use anyhow::Result;
+use bulkhead_protocol::admin::Request;
+use std::io::Write;
+
+/// Call for new seeds now, without waiting for the epoch to end
+///
+/// The others join in once three operators have called, and the ceremony takes all seven. The new seeds are
+/// used from the next round to open. `bulkhead status` shows how far it has got.
+#[derive(Debug, clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    operators: Operators,
+}
+
+pub fn run(Arguments { operators }: Arguments) -> Result<()> {
+    let mut epochs: Vec<_> = operators.ask(&Request::Status)?.into_values().flatten().map(|status| status.epoch).collect();
+    epochs.sort_unstable();
+    let epoch = epochs[epochs.len() / 2].saturating_add(1);
+    let callers = operators.ask(&Request::Renew { epoch })?.into_values().flatten().count();
+    Ok(writeln!(std::io::stdout(), "called for epoch {epoch} at {callers} operators")?)
+}

@@ -1,0 +1,142 @@
+use super::run::seconds;
+use crate::{access, files};
+use anyhow::{Result, bail, ensure};
+use bulkhead_client::Admin;
+use bulkhead_host::{Runtime, Threads};
+use bulkhead_primitives::{OperatorId, Time};
+use bulkhead_protocol::{
+    admin::{DeploymentStatus, PeerStatus, Phase, Request, Status, WorkerStatus},
+    genesis::Cluster,
+};
+use std::{
+    collections::BTreeMap,
+    fmt::Display,
+    io::{self, Write},
+    path::PathBuf,
+    time::Duration,
+};
+
+/// Show how operators are doing: peers, rounds, workers, triples and named cheaters
+///
+/// It asks every operator for which it has the administrator's key, and fails unless all of them are ready.
+#[derive(Debug, clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    operators: Operators,
+    /// Print one JSON object for each operator that answers
+    #[arg(long)]
+    json: bool,
+}
+
+/// The operators that a command is for.
+#[derive(Debug, clap::Args)]
+pub struct Operators {
+    /// The cluster's cluster.toml
+    #[arg(long, value_name = "FILE", env = "BULKHEAD_CLUSTER")]
+    cluster: PathBuf,
+    #[command(flatten)]
+    admins: access::AdminKeys,
+    /// How long to wait for an answer
+    #[arg(long, value_name = "SECONDS", default_value = "2", value_parser = seconds)]
+    patience: Duration,
+}
+
+impl Operators {
+    /// Sends a request that is answered with a status. Gives `None` for each operator that does not answer.
+    pub fn ask(&self, request: &Request) -> Result<BTreeMap<OperatorId, Option<Status>>> {
+        let cluster: Cluster = files::read_toml(&self.cluster)?;
+        let keys = self.admins.read(&self.cluster, &cluster)?;
+        let asked: Vec<_> = keys.keys().copied().collect();
+        let runtime = Runtime::new(Threads { light: 1, heavy: 1 })?;
+        let admin = Admin::new(&runtime.host_without_disk(), &cluster, keys)?;
+        let mut answers = runtime.block_on(admin.survey(request, asked.len(), self.patience));
+        ensure!(!answers.is_empty(), "no operator answers; is its control node up, and is this its administrator's key?");
+        Ok(asked.into_iter().map(|operator| (operator, answers.remove(&operator))).collect())
+    }
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    let statuses = arguments.operators.ask(&Request::Status)?;
+    let now = Time::default() + std::time::UNIX_EPOCH.elapsed()?;
+    let mut out = io::stdout().lock();
+    for (operator, status) in &statuses {
+        match status {
+            Some(status) if arguments.json => writeln!(out, "{}", serde_json::to_string(status)?)?,
+            Some(status) => writeln!(out, "{operator}: {}", describe(status, now).join("\n  "))?,
+            None if arguments.json => {}
+            None => writeln!(out, "{operator}: no answer")?,
+        }
+    }
+    let is_ready = |status: &Option<Status>| status.as_ref().is_some_and(|status| status.phase == Phase::Ready);
+    let unready: Vec<_> = statuses.iter().filter(|(_, status)| !is_ready(status)).map(|(operator, _)| operator).collect();
+    if !unready.is_empty() {
+        bail!("not ready: {}", list(unready));
+    }
+    Ok(())
+}
+
+fn list(items: impl IntoIterator<Item = impl Display>) -> String {
+    items.into_iter().map(|item| item.to_string()).collect::<Vec<_>>().join(", ")
+}
+
+fn describe(status: &Status, now: Time) -> Vec<String> {
+    let mut lines = vec![phase(status)];
+    let mut line = |heading: &str, text: String| lines.push(format!("{heading:<10}{text}"));
+    if let Some(awaited) = &status.ceremony_awaits {
+        line("ceremony", format!("waiting for {}", if awaited.is_empty() { "others to agree".into() } else { list(awaited) }));
+    }
+    if let (Some(genesis), Some(leader)) = (status.genesis, status.leader) {
+        line("cluster", format!("{:.16}, epoch {}, holding the seeds of [{}]", genesis.to_string(), status.epoch, list(&status.seeds)));
+        line("log", format!("final up to view {}, {} entries waiting, {leader} leads", status.log_tip, status.log_pending));
+        line("peers", list(status.peers.iter().map(peer)));
+    }
+    status.deployments.iter().for_each(|it| line("program", deployment(it, now)));
+    status.workers.iter().for_each(|it| line("worker", worker(it)));
+    status.motions.iter().for_each(|(serial, approvers)| line("motion", format!("{serial}, approved by {}", list(approvers))));
+    if !status.named.is_empty() {
+        line("NAMED", format!("the log holds evidence against {}", list(&status.named)));
+    }
+    lines
+}
+
+fn phase(status: &Status) -> String {
+    let furthest = status.peers.iter().filter_map(|peer| peer.log_tip).max().unwrap_or(0);
+    let progress = match furthest > status.log_tip {
+        true => format!("at view {} of {furthest}", status.log_tip),
+        false => "waiting for the others to record its return".into(),
+    };
+    match status.phase {
+        Phase::Ceremony => "has no genesis yet".into(),
+        Phase::Rejoining => format!("rejoining, {progress}"),
+        Phase::Rebuilding => format!("rebuilding an empty or old disk, {progress}"),
+        Phase::CatchingUp => "voting, and fetching results or seeds".into(),
+        Phase::Ready => "ready".into(),
+    }
+}
+
+fn peer(peer: &PeerStatus) -> String {
+    match peer.round_trip_us {
+        None => format!("{} (silent)", peer.operator.0),
+        Some(_) if !peer.voting => format!("{} (rejoining)", peer.operator.0),
+        Some(micros) => format!("{} ({:.1} ms)", peer.operator.0, micros as f64 / 1e3),
+    }
+}
+
+fn deployment(DeploymentStatus { name, open, closes, auctions, published, .. }: &DeploymentStatus, now: Time) -> String {
+    let state = match closes.map(|unix_micros| Time { unix_micros }) {
+        None => "is closed by hand".into(),
+        Some(close) if close > now => format!("closes in {} s", close.since(now).as_secs()),
+        Some(close) => format!("has been waiting for seals for {} s", now.since(close).as_secs()),
+    };
+    let results = published.map_or("no results yet".into(), |window| format!("results up to round {}, stage {}", window.round, window.stage));
+    format!("{name}: round {}, stage {} ({auctions} auctions) {state}; {results}", open.round, open.stage)
+}
+
+fn worker(WorkerStatus { address, alive, draining, shards, serving, counters }: &WorkerStatus) -> String {
+    let (draining, shards) = (if *draining { ", draining" } else { "" }, shards.len());
+    if !alive {
+        return format!("{address}: silent{draining}, {shards} shards waiting");
+    }
+    let (bidders, triples) = (counters.bidders, counters.triples_ready);
+    format!("{address}: serving {serving} of {shards} shards{draining}, {bidders} bidders, {triples} triples in the pool")
+}
