@@ -81,7 +81,17 @@ impl Door {
             visits: sender,
         };
         let ration = Ration::new(RATION_PERIOD);
-Ok((Self { mesh, inbox, host: host.clone(), ration, visits, _porter: host.spawn(porter.run(listener)) }, log))
+        Ok((
+            Self {
+                mesh,
+                inbox,
+                host: host.clone(),
+                ration,
+                visits,
+                _porter: host.spawn(porter.run(listener)),
+            },
+            log,
+        ))
     }
 
     /// Cancelling this loses nothing.

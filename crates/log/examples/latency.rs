@@ -40,9 +40,15 @@ impl Network for Lagging {
         self.host.backends().network.listen(address, key)
     }
 
-    fn connect<'a>(&'a self, address: &'a str, key: &'a SecretKey, peer: &'a PublicKey) -> Attempt<'a, Connection> {
+    fn connect<'a>(
+        &'a self,
+        address: &'a str,
+        key: &'a SecretKey,
+        peer: &'a PublicKey,
+    ) -> Attempt<'a, Connection> {
         Box::pin(async move {
-            let Connection { peer, reader, mut writer } = self.host.backends().network.connect(address, key, peer).await?;
+            let Connection { peer, reader, mut writer } =
+                self.host.backends().network.connect(address, key, peer).await?;
             let (held, mut queue) = mpsc::unbounded_channel::<(Instant, Vec<Bytes>)>();
             let forward = async move {
                 while let Some((due, frames)) = queue.recv().await {
@@ -83,11 +89,13 @@ struct Operator {
 
 fn start(folder: &std::path::Path, one_way_ms: u64) -> anyhow::Result<Vec<Operator>> {
     let keys: Vec<_> = (0..SIZE).map(|index| SecretKey::from_seed(&[index as u8; 32])).collect();
-    let roster = Roster::new(Digest::ZERO, keys.iter().map(|key| key.public().clone()).collect()).expect("seven keys");
+    let roster =
+        Roster::new(Digest::ZERO, keys.iter().map(|key| key.public().clone()).collect()).expect("seven keys");
     let (mut operators, mut doors) = (Vec::new(), Vec::new());
     for (me, key) in roster.committee().operators().zip(keys) {
         let runtime = Runtime::new(Threads { light: 2, heavy: 1 })?;
-        let (real, delay_ms) = (runtime.host(folder.join(me.to_string())), Arc::new(AtomicU64::new(one_way_ms)));
+        let (real, delay_ms) =
+            (runtime.host(folder.join(me.to_string())), Arc::new(AtomicU64::new(one_way_ms)));
         let network = Arc::new(Lagging { host: real.clone(), delay_ms: delay_ms.clone() });
         let host = Host::new(Backends { network, ..real.backends().clone() });
         let mut listener = runtime.block_on(host.listen("127.0.0.1:0", &key))?;
@@ -108,12 +116,19 @@ fn start(folder: &std::path::Path, one_way_ms: u64) -> anyhow::Result<Vec<Operat
         operators.push(Operator { delay_ms, orders, deliveries, _runtime: runtime });
     }
     for (me, .., mesh) in &doors {
-        doors.iter().filter(|door| door.0 != *me).for_each(|(peer, key, address, _)| mesh.route(*peer, address, key));
+        doors
+            .iter()
+            .filter(|door| door.0 != *me)
+            .for_each(|(peer, key, address, _)| mesh.route(*peer, address, key));
     }
     Ok(operators)
 }
 
-async fn operate(mut log: Log, mut orders: mpsc::UnboundedReceiver<Order>, delivered: blocking::Sender<(u64, Instant)>) {
+async fn operate(
+    mut log: Log,
+    mut orders: mpsc::UnboundedReceiver<Order>,
+    delivered: blocking::Sender<(u64, Instant)>,
+) {
     log.vote();
     loop {
         tokio::select! {
@@ -138,7 +153,10 @@ fn trial(operators: &[Operator], number: u64, faulty: &[usize]) -> Duration {
     let healthy = || operators.iter().enumerate().filter(|(index, _)| !faulty.contains(index));
     let start = Instant::now();
     for (index, operator) in healthy() {
-        operator.orders.send(Order::Submit([&number.to_le_bytes()[..], &[index as u8; 692]].concat().into())).ok();
+        operator
+            .orders
+            .send(Order::Submit([&number.to_le_bytes()[..], &[index as u8; 692]].concat().into()))
+            .ok();
         sleep(Duration::from_micros(300));
     }
     let fifth = |operator: &Operator| operator.deliveries.iter().filter(|(trial, _)| *trial == number).nth(4);
@@ -152,10 +170,12 @@ fn cpu_seconds() -> f64 {
 }
 
 fn main() -> anyhow::Result<()> {
-    let argument = |place, default| std::env::args().nth(place).map_or(Ok(default), |text| text.parse::<u64>());
+    let argument =
+        |place, default| std::env::args().nth(place).map_or(Ok(default), |text| text.parse::<u64>());
     let (trials, one_way_ms, folder) = (argument(1, 30)?, argument(2, 0)?, tempfile::tempdir()?);
     let operators = start(folder.path(), one_way_ms)?;
-    let delay = |which: &[usize], ms| which.iter().for_each(|&index| operators[index].delay_ms.store(ms, Relaxed));
+    let delay =
+        |which: &[usize], ms| which.iter().for_each(|&index| operators[index].delay_ms.store(ms, Relaxed));
     sleep(Duration::from_secs(1));
     let idle = cpu_seconds();
     sleep(Duration::from_secs(4));
@@ -171,7 +191,9 @@ fn main() -> anyhow::Result<()> {
         delay(lasting.unwrap_or_default(), delay_ms);
         sleep(Duration::from_millis(1500));
         let run = |number: u64| {
-            sleep(Duration::from_millis(if lasting.is_some() { 60 } else { 450 } + number * 37 % 100 + 8 * one_way_ms));
+            sleep(Duration::from_millis(
+                if lasting.is_some() { 60 } else { 450 } + number * 37 % 100 + 8 * one_way_ms,
+            ));
             let leaders = [0, 1].map(|ahead| (view(&operators[0]) as usize + ahead) % SIZE);
             let faulty = lasting.unwrap_or(&leaders);
             delay(faulty, delay_ms);

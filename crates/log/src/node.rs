@@ -113,7 +113,7 @@ impl Node {
         Ok(Self {
             host: host.clone(),
             memory: Memory::read(&votes, &rules, tip).await?,
-votes,
+            votes,
             disk: Disk::start(host, &config, archive, shelf, tip),
             peers: Peers::new(committee, config.me, config.timing),
             pace: Pace::new(committee, config.timing, tip + 1),

@@ -24,8 +24,11 @@ pub fn run(Arguments { worker: address, undo, operators }: Arguments) -> Result<
     loop {
         let mut pools = operators.ask(&request)?.into_values().flatten().map(|status| status.workers);
         let workers = pools.find(|workers| workers.iter().any(|worker| worker.address == address));
-        let workers = workers.with_context(|| format!("no operator that answers has a worker at {address}"))?;
-        let settled = |worker: &bulkhead_protocol::admin::WorkerStatus| if worker.address == address { 0 } else { worker.serving };
+        let workers =
+            workers.with_context(|| format!("no operator that answers has a worker at {address}"))?;
+        let settled = |worker: &bulkhead_protocol::admin::WorkerStatus| {
+            if worker.address == address { 0 } else { worker.serving }
+        };
         let left: u64 = workers.iter().map(|worker| worker.shards.len() as u64 - settled(worker)).sum();
         if undo || left == 0 {
             let outcome = if undo { "may have shards again" } else { "has no shards, and can be stopped" };
@@ -33,7 +36,10 @@ pub fn run(Arguments { worker: address, undo, operators }: Arguments) -> Result<
         }
         if said.replace(left) != Some(left) {
             let has_sibling = workers.iter().any(|worker| worker.alive && !worker.draining);
-            eprintln!("{left} shards to go{}", if has_sibling { "" } else { "; start another worker to take them" });
+            eprintln!(
+                "{left} shards to go{}",
+                if has_sibling { "" } else { "; start another worker to take them" }
+            );
         }
         std::thread::sleep(std::time::Duration::from_millis(500));
     }

@@ -39,9 +39,9 @@ pub mod admin;
 pub mod configure;
 pub mod control;
 pub mod drain;
+pub mod keygen;
 pub mod renew;
 pub mod status;
-pub mod keygen;
 pub mod worker;
 
 // For the shell.

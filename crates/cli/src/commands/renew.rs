@@ -14,7 +14,8 @@ pub struct Arguments {
 }
 
 pub fn run(Arguments { operators }: Arguments) -> Result<()> {
-    let mut epochs: Vec<_> = operators.ask(&Request::Status)?.into_values().flatten().map(|status| status.epoch).collect();
+    let mut epochs: Vec<_> =
+        operators.ask(&Request::Status)?.into_values().flatten().map(|status| status.epoch).collect();
     epochs.sort_unstable();
     let epoch = epochs[epochs.len() / 2].saturating_add(1);
     let callers = operators.ask(&Request::Renew { epoch })?.into_values().flatten().count();

@@ -50,7 +50,10 @@ impl Operators {
         let runtime = Runtime::new(Threads { light: 1, heavy: 1 })?;
         let admin = Admin::new(&runtime.host_without_disk(), &cluster, keys)?;
         let mut answers = runtime.block_on(admin.survey(request, asked.len(), self.patience));
-        ensure!(!answers.is_empty(), "no operator answers; is its control node up, and is this its administrator's key?");
+        ensure!(
+            !answers.is_empty(),
+            "no operator answers; is its control node up, and is this its administrator's key?"
+        );
         Ok(asked.into_iter().map(|operator| (operator, answers.remove(&operator))).collect())
     }
 }
@@ -67,8 +70,10 @@ pub fn run(arguments: Arguments) -> Result<()> {
             None => writeln!(out, "{operator}: no answer")?,
         }
     }
-    let is_ready = |status: &Option<Status>| status.as_ref().is_some_and(|status| status.phase == Phase::Ready);
-    let unready: Vec<_> = statuses.iter().filter(|(_, status)| !is_ready(status)).map(|(operator, _)| operator).collect();
+    let is_ready =
+        |status: &Option<Status>| status.as_ref().is_some_and(|status| status.phase == Phase::Ready);
+    let unready: Vec<_> =
+        statuses.iter().filter(|(_, status)| !is_ready(status)).map(|(operator, _)| operator).collect();
     if !unready.is_empty() {
         bail!("not ready: {}", list(unready));
     }
@@ -83,16 +88,39 @@ fn describe(status: &Status, now: Time) -> Vec<String> {
     let mut lines = vec![phase(status)];
     let mut line = |heading: &str, text: String| lines.push(format!("{heading:<10}{text}"));
     if let Some(awaited) = &status.ceremony_awaits {
-        line("ceremony", format!("waiting for {}", if awaited.is_empty() { "others to agree".into() } else { list(awaited) }));
+        line(
+            "ceremony",
+            format!(
+                "waiting for {}",
+                if awaited.is_empty() { "others to agree".into() } else { list(awaited) }
+            ),
+        );
     }
     if let (Some(genesis), Some(leader)) = (status.genesis, status.leader) {
-        line("cluster", format!("{:.16}, epoch {}, holding the seeds of [{}]", genesis.to_string(), status.epoch, list(&status.seeds)));
-        line("log", format!("final up to view {}, {} entries waiting, {leader} leads", status.log_tip, status.log_pending));
+        line(
+            "cluster",
+            format!(
+                "{:.16}, epoch {}, holding the seeds of [{}]",
+                genesis.to_string(),
+                status.epoch,
+                list(&status.seeds)
+            ),
+        );
+        line(
+            "log",
+            format!(
+                "final up to view {}, {} entries waiting, {leader} leads",
+                status.log_tip, status.log_pending
+            ),
+        );
         line("peers", list(status.peers.iter().map(peer)));
     }
     status.deployments.iter().for_each(|it| line("program", deployment(it, now)));
     status.workers.iter().for_each(|it| line("worker", worker(it)));
-    status.motions.iter().for_each(|(serial, approvers)| line("motion", format!("{serial}, approved by {}", list(approvers))));
+    status
+        .motions
+        .iter()
+        .for_each(|(serial, approvers)| line("motion", format!("{serial}, approved by {}", list(approvers))));
     if !status.named.is_empty() {
         line("NAMED", format!("the log holds evidence against {}", list(&status.named)));
     }
@@ -122,13 +150,18 @@ fn peer(peer: &PeerStatus) -> String {
     }
 }
 
-fn deployment(DeploymentStatus { name, open, closes, auctions, published, .. }: &DeploymentStatus, now: Time) -> String {
+fn deployment(
+    DeploymentStatus { name, open, closes, auctions, published, .. }: &DeploymentStatus,
+    now: Time,
+) -> String {
     let state = match closes.map(|unix_micros| Time { unix_micros }) {
         None => "is closed by hand".into(),
         Some(close) if close > now => format!("closes in {} s", close.since(now).as_secs()),
         Some(close) => format!("has been waiting for seals for {} s", now.since(close).as_secs()),
     };
-    let results = published.map_or("no results yet".into(), |window| format!("results up to round {}, stage {}", window.round, window.stage));
+    let results = published.map_or("no results yet".into(), |window| {
+        format!("results up to round {}, stage {}", window.round, window.stage)
+    });
     format!("{name}: round {}, stage {} ({auctions} auctions) {state}; {results}", open.round, open.stage)
 }
 
@@ -138,5 +171,7 @@ fn worker(WorkerStatus { address, alive, draining, shards, serving, counters }: 
         return format!("{address}: silent{draining}, {shards} shards waiting");
     }
     let (bidders, triples) = (counters.bidders, counters.triples_ready);
-    format!("{address}: serving {serving} of {shards} shards{draining}, {bidders} bidders, {triples} triples in the pool")
+    format!(
+        "{address}: serving {serving} of {shards} shards{draining}, {bidders} bidders, {triples} triples in the pool"
+    )
 }

@@ -162,8 +162,8 @@ impl Node {
             }
         }
         if !self.rejoin.is_caught_up() {
- return Ok(());
-}
+            return Ok(());
+        }
         let (now, needed) = (self.seat.host.now(), self.oldest_needed_epoch());
         let keep_for = Duration::from_secs(self.seat.config.policy.old_seeds_s);
         let mut expired: Vec<Epoch> =

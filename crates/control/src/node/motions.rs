@@ -95,7 +95,9 @@ fn check(motion: &Motion, committee: Committee) -> Verdict {
     let engine = bulkhead_deployment::load(program).map_err(|error| error.to_string())?;
     match engine.program().interface().committee {
         declared if declared == committee => Ok(()),
-        declared => Err(format!("the program is for {} operators, not {}", declared.size(), committee.size())),
+        declared => {
+            Err(format!("the program is for {} operators, not {}", declared.size(), committee.size()))
+        }
     }
 }
 

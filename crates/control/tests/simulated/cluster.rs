@@ -2,6 +2,7 @@
 
 use crate::stand_in::{self, LIMITS, Told};
 use bulkhead_control::{Config, Error};
+use bulkhead_engine::Engine;
 use bulkhead_primitives::{Digest, OperatorId, SecretKey, Window, codec};
 use bulkhead_protocol::{
     admin::{Phase, Reply, Request, Status},
@@ -10,16 +11,30 @@ use bulkhead_protocol::{
     motion::{Change, Motion, Program, Schedule},
     operator::Policy,
 };
-use bulkhead_engine::Engine;
 use bulkhead_sharing::Shape;
 use bulkhead_simulator::{Machine, World};
 use futures::future::{join_all, select_all};
 use parking_lot::Mutex;
-use std::{collections::BTreeMap, sync::{Arc, LazyLock}, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, LazyLock},
+    time::Duration,
+};
 use tokio::sync::watch;
 
 pub const ALL: [u8; 7] = [0, 1, 2, 3, 4, 5, 6];
 pub const SHARDS: u16 = 2;
+
+const SOURCE: &str = "
+committee 7 tolerating 2;
+family Member;
+
+program judge(donor: Member) {
+    input gift: u32? from donor {read: donor, trust: donor};
+    let gift = endorse gift to {trust: all};
+    let generous = declassify gift.or(0) > 100 to {read: all};
+    output generous to all;
+}";
 
 pub struct Cluster {
     pub world: World,
@@ -39,9 +54,8 @@ pub fn worker_address(operator: u8, worker: u8) -> String {
 
 pub fn program() -> Program {
     static PROGRAM: LazyLock<Program> = LazyLock::new(|| {
-        let source = include_str!("../../../../examples/lane.bh");
-        let compiled = bulkhead_compiler::compile(source, Default::default()).unwrap();
-        bulkhead_deployment::describe("lane", source, &Engine::new(compiled.into()), SHARDS, Shape::SMALL)
+        let compiled = bulkhead_compiler::compile(SOURCE, Default::default()).unwrap();
+        bulkhead_deployment::describe("judge", SOURCE, &Engine::new(compiled.into()), SHARDS, Shape::SMALL)
     });
     PROGRAM.clone()
 }
@@ -92,9 +106,11 @@ impl Cluster {
             workers: vec![worker_address(operator, 0)],
             policy: self.policy,
         };
-        let (host, (publish, status), failures) = (machine.boot(), watch::channel(Status::default()), self.failures.clone());
+        let (host, (publish, status), failures) =
+            (machine.boot(), watch::channel(Status::default()), self.failures.clone());
         self.statuses.lock().insert(operator, status);
-        let node = bulkhead_control::run_watched(host.clone(), config, operator_key(OperatorId(operator)), publish);
+        let node =
+            bulkhead_control::run_watched(host.clone(), config, operator_key(OperatorId(operator)), publish);
         host.spawn(async move {
             let Err(error) = node.await;
             failures.lock().push(error);
@@ -105,7 +121,8 @@ impl Cluster {
     pub fn boot_worker(&self, operator: u8, worker: u8) {
         let (host, told) = (self.worker(operator, worker).boot(), Arc::<Mutex<Told>>::default());
         self.told.lock().insert(worker_address(operator, worker), told.clone());
-        host.spawn(stand_in::run(host.clone(), OperatorId(operator), worker_address(operator, worker), told)).detach();
+        host.spawn(stand_in::run(host.clone(), OperatorId(operator), worker_address(operator, worker), told))
+            .detach();
     }
 
     pub fn status(&self, operator: u8) -> Status {
@@ -139,7 +156,8 @@ impl Cluster {
         let (host, key) = (self.world.host(), operator_key(OperatorId(operator)));
         loop {
             let attempt = async {
-                let mut link = host.connect(&format!("c{operator}:1"), &admin_key(), key.public(), LIMITS).await.ok()?;
+                let mut link =
+                    host.connect(&format!("c{operator}:1"), &admin_key(), key.public(), LIMITS).await.ok()?;
                 link.sender.send(codec::encode(&request));
                 link.receiver.recv().await
             };
@@ -152,14 +170,22 @@ impl Cluster {
 
     /// The first answer.
     pub async fn approve(&self, operators: &[u8], motion: Motion) -> Reply {
-        select_all(operators.iter().map(|&operator| Box::pin(self.ask(operator, Request::Approve(motion.clone()))))).await.0
+        select_all(
+            operators.iter().map(|&operator| Box::pin(self.ask(operator, Request::Approve(motion.clone())))),
+        )
+        .await
+        .0
     }
 
     /// Closes a round, and checks that these operators' first workers get one unbroken chain of heads up to it.
     pub async fn clear(&self, operators: &[u8], round: u64) {
         let window = Window { round, ..Window::first(0) };
         join_all(operators.iter().map(|&operator| self.ask(operator, Request::Close(window)))).await;
-        let heads = |operator: u8| self.told(operator, 0, |told| told.heads.range(..=window).map(|(_, head)| head.clone()).collect::<Vec<_>>());
+        let heads = |operator: u8| {
+            self.told(operator, 0, |told| {
+                told.heads.range(..=window).map(|(_, head)| head.clone()).collect::<Vec<_>>()
+            })
+        };
         self.until(|| operators.iter().all(|&operator| heads(operator).len() as u64 == round + 1)).await;
         let chain = heads(operators[0]);
         assert!(operators.iter().all(|&operator| heads(operator) == chain));

@@ -106,7 +106,8 @@ fn operators_crash_and_lose_their_disks_in_turn_in_a_storm() {
             let mut operators = ALL;
             operators.shuffle(&mut random);
             let backup = cluster.control(operators[0]).image();
-            host.timeout(Duration::from_millis(random.random_range(0..4000)), cluster.clear(&ALL, round)).await;
+            host.timeout(Duration::from_millis(random.random_range(0..4000)), cluster.clear(&ALL, round))
+                .await;
             cluster.control(operators[0]).restore(&backup);
             cluster.control(operators[1]).wipe();
             operators[..random.random_range(2..=7)].iter().for_each(|&operator| cluster.boot(operator));

@@ -41,7 +41,9 @@ fn the_ceremony_outlasts_crashes_at_any_moment() {
             cluster.boot(random.random_range(0..7));
         }
         cluster.ready(&ALL).await;
-        assert!(ALL.into_iter().all(|operator| cluster.status(operator).genesis == cluster.status(0).genesis));
+        assert!(
+            ALL.into_iter().all(|operator| cluster.status(operator).genesis == cluster.status(0).genesis)
+        );
     });
 }
 
@@ -78,11 +80,14 @@ fn a_motion_takes_five_approvals_and_waits_for_its_turn() {
 fn an_operator_approves_no_program_that_it_has_not_checked_itself() {
     simulate(1, async |cluster| {
         ALL.into_iter().for_each(|operator| cluster.boot(operator));
-        let edits = [("= declassify price to {read: shipper | winner}", "= price"), ("<= terms.reserve", "< terms.reserve")];
+        let edits = [("declassify gift.or(0) > 100 to {read: all}", "gift.or(0) > 100"), ("> 100", "> 101")];
         for ((honest, edited), objection) in edits.into_iter().zip(["does not compile", "another program"]) {
             let program = Program { source: program().source.replace(honest, edited), ..program() };
             let reply = cluster.approve(&ALL, deploy(program)).await;
-            assert!(matches!(&reply, Reply::Declined { reason, .. } if reason.contains(objection)), "{reply:?}");
+            assert!(
+                matches!(&reply, Reply::Declined { reason, .. } if reason.contains(objection)),
+                "{reply:?}"
+            );
         }
     });
 }

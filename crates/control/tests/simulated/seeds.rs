@@ -20,7 +20,8 @@ fn seeds(cluster: &Cluster, epoch: Epoch) -> BTreeMap<Holders, Seed> {
 }
 
 fn seeds_on_disk(cluster: &Cluster, seeds: &BTreeMap<Holders, Seed>) -> usize {
-    let files: Vec<_> = cluster.control(0).image().folders.into_values().flat_map(BTreeMap::into_values).collect();
+    let files: Vec<_> =
+        cluster.control(0).image().folders.into_values().flat_map(BTreeMap::into_values).collect();
     let is_there = |seed: &&Seed| {
         let bytes = codec::encode(seed);
         files.iter().any(|file| file.windows(bytes.len()).any(|window| window == bytes))
@@ -64,7 +65,10 @@ fn the_old_epoch_goes_on_until_an_absent_operator_is_back() {
         cluster.control(6).wipe();
         cluster.pass(25).await;
         cluster.clear(&ALL[..6], 0).await;
-        assert_eq!((cluster.status(0).epoch, cluster.status(0).ceremony_awaits), (0, Some(vec![OperatorId(6)])));
+        assert_eq!(
+            (cluster.status(0).epoch, cluster.status(0).ceremony_awaits),
+            (0, Some(vec![OperatorId(6)]))
+        );
         cluster.boot(6);
         cluster.pass(10).await;
         assert_eq!([0, 1].map(|epoch| seeds(cluster, epoch).len()), [21, 21]);

@@ -31,13 +31,16 @@ pub async fn run(host: Host, me: OperatorId, address: String, told: Arc<Mutex<To
     let (key, process) = (operator_key(me), Digest(host.rng().random()));
     loop {
         host.sleep(Duration::from_millis(50)).await;
-        let Ok(mut link) = host.connect(&format!("c{}:1", me.0), &key, key.public(), LIMITS).await else { continue };
+        let Ok(mut link) = host.connect(&format!("c{}:1", me.0), &key, key.public(), LIMITS).await else {
+            continue;
+        };
         link.sender.send(codec::encode(&Report::Hello { address: address.clone(), process }));
         let (mut early, mut next, mut progress) = (BTreeMap::new(), 0u64, host.now());
         while let Some(Some(frame)) = host.timeout(Duration::from_secs(2), link.receiver.recv()).await {
             early.extend([codec::decode::<(u64, Feed)>(&frame).unwrap()]);
             while let Some(feed) = early.remove(&next) {
-                let acts = matches!(feed, Feed::Close(_)) || matches!(feed, Feed::Tick) && next.is_multiple_of(2);
+                let acts =
+                    matches!(feed, Feed::Close(_)) || matches!(feed, Feed::Tick) && next.is_multiple_of(2);
                 told.lock().take(feed);
                 if acts {
                     told.lock().report(me, &link.sender);
@@ -74,10 +77,15 @@ impl Told {
         let send = |report: Report| control.send(codec::encode(&report));
         send(Report::Alive(Counters::default()));
         send(Report::Serving(self.shards.keys().map(|&index| (0, index)).collect()));
-        let Some((ledger, deployment)) = self.ledger.as_ref().and_then(|ledger| Some((ledger, ledger.deployment(0)?))) else {
+        let Some((ledger, deployment)) =
+            self.ledger.as_ref().and_then(|ledger| Some((ledger, ledger.deployment(0)?)))
+        else {
             return;
         };
-        let from = self.heads.keys().fold(Window::first(0), |next, &has| if has == next { deployment.after(has) } else { next });
+        let from = self
+            .heads
+            .keys()
+            .fold(Window::first(0), |next, &has| if has == next { deployment.after(has) } else { next });
         for &index in self.shards.keys() {
             if deployment.stand(from) != Stand::Open {
                 send(Report::WantPublished { from, index });
@@ -86,7 +94,9 @@ impl Told {
                 let shard = window.shard(index);
                 if deployment.stand(window) == Stand::Agreed {
                     send(Report::Cleared(cleared(ledger, shard)));
-                } else if Some(window) <= self.closed && ledger.seals(shard).iter().all(|seal| seal.signer != me) {
+                } else if Some(window) <= self.closed
+                    && ledger.seals(shard).iter().all(|seal| seal.signer != me)
+                {
                     send(Report::Submit(Entry::Seal(held_seal(ledger, shard, me))));
                 }
             }

@@ -21,7 +21,10 @@ fn a_worker_is_added_drained_and_lost_and_peers_learn_each_route() {
         cluster.ask(3, Request::Drain { worker: worker_address(3, 0), drain: true }).await;
         cluster.until(|| loads(cluster, 3) == [0, 2]).await;
         cluster.pass(1).await;
-        assert_eq!(cluster.told(0, 0, |told| told.routes[&OperatorId(3)].clone()), [1, 1].map(|it| worker_address(3, it)));
+        assert_eq!(
+            cluster.told(0, 0, |told| told.routes[&OperatorId(3)].clone()),
+            [1, 1].map(|it| worker_address(3, it))
+        );
 
         cluster.worker(3, 1).crash();
         cluster.ask(3, Request::Drain { worker: worker_address(3, 0), drain: false }).await;

@@ -26,9 +26,18 @@ type Files = BTreeMap<String, Vec<u8>>;
 enum Change {
     /// A journal's first record.
     Start(Files),
-    Write { name: String, offset: usize, bytes: Bytes },
-    Resize { name: String, length: usize },
-    Remove { name: String },
+    Write {
+        name: String,
+        offset: usize,
+        bytes: Bytes,
+    },
+    Resize {
+        name: String,
+        length: usize,
+    },
+    Remove {
+        name: String,
+    },
 }
 
 /// The engine uses one folder, so its name is ignored.
@@ -59,7 +68,9 @@ pub(crate) async fn open(host: &Host) -> Result<Host, Error> {
     let mut files = Files::new();
     for &generation in &old {
         for record in host.open_journal(&journal_name(generation)).await?.1 {
-            codec::decode::<Change>(&record).map_err(|_| Error::Damaged("a vote cannot be read".into()))?.apply(&mut files);
+            codec::decode::<Change>(&record)
+                .map_err(|_| Error::Damaged("a vote cannot be read".into()))?
+                .apply(&mut files);
         }
     }
     let generation = old.last().map_or(0, |last| last + 1);
@@ -68,7 +79,12 @@ pub(crate) async fn open(host: &Host) -> Result<Host, Error> {
     Ok(Host::new(Backends { disk: Arc::new(Store(Arc::new(state.into()))), ..host.backends().clone() }))
 }
 
-async fn start_journal(host: &Host, generation: u64, files: &Files, replaced: &[u64]) -> Result<Journal, DiskError> {
+async fn start_journal(
+    host: &Host,
+    generation: u64,
+    files: &Files,
+    replaced: &[u64],
+) -> Result<Journal, DiskError> {
     let mut journal = host.open_journal(&journal_name(generation)).await?.0;
     journal.append(codec::encode(&Change::Start(files.clone())));
     journal.sync().await?;
@@ -106,7 +122,8 @@ impl State {
             return self.journal.sync().await.map_err(io::Error::other);
         }
         let journal = start_journal(&self.host, self.generation + 1, &self.files, &[self.generation]).await;
-        (self.journal, self.generation, self.journal_bytes) = (journal.map_err(io::Error::other)?, self.generation + 1, 0);
+        (self.journal, self.generation, self.journal_bytes) =
+            (journal.map_err(io::Error::other)?, self.generation + 1, 0);
         Ok(())
     }
 }
@@ -123,7 +140,8 @@ impl Disk for Store {
 
     fn remove<'a>(&'a self, _: &'a str, name: Option<&'a str>) -> Attempt<'a, ()> {
         Box::pin(async move {
-            let change = name.map_or(Change::Start(Files::new()), |name| Change::Remove { name: name.into() });
+            let change =
+                name.map_or(Change::Start(Files::new()), |name| Change::Remove { name: name.into() });
             self.0.lock().await.make(change);
             Ok(())
         })
@@ -142,7 +160,8 @@ impl File for Handle {
     fn read(&self, offset: u64, length: usize) -> Attempt<'_, Vec<u8>> {
         Box::pin(async move {
             let state = self.store.0.lock().await;
-            let bytes = state.files.get(&self.name).and_then(|file| file.get(offset as usize..)?.get(..length));
+            let bytes =
+                state.files.get(&self.name).and_then(|file| file.get(offset as usize..)?.get(..length));
             Ok(bytes.ok_or(io::ErrorKind::UnexpectedEof)?.to_vec())
         })
     }
@@ -157,7 +176,11 @@ impl File for Handle {
 
     fn resize(&self, length: u64) -> Attempt<'_, ()> {
         Box::pin(async move {
-            self.store.0.lock().await.make(Change::Resize { name: self.name.clone(), length: length as usize });
+            self.store
+                .0
+                .lock()
+                .await
+                .make(Change::Resize { name: self.name.clone(), length: length as usize });
             Ok(())
         })
     }
@@ -179,11 +202,15 @@ mod tests {
             for boot in 0..3 {
                 let disk = open(&machine.boot()).await.unwrap().backends().disk.clone();
                 let (file, length) = disk.open("", "view").await.unwrap();
-                assert_eq!(file.read(0, length as usize).await.unwrap(), if boot == 0 { vec![] } else { page(59) });
+                assert_eq!(
+                    file.read(0, length as usize).await.unwrap(),
+                    if boot == 0 { vec![] } else { page(59) }
+                );
                 for turn in 0..61 {
                     file.write(0, page(turn).into(), turn < 60).await.unwrap();
                 }
-                let bytes: usize = machine.image().folders.values().flat_map(|files| files.values()).map(Vec::len).sum();
+                let bytes: usize =
+                    machine.image().folders.values().flat_map(|files| files.values()).map(Vec::len).sum();
                 assert!(bytes < JOURNAL_BYTES_MAX);
             }
         });

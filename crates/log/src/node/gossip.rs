@@ -3,8 +3,7 @@
 use super::{Node, Question};
 use crate::{
     BLOCK_BYTES_MAX, Block, Channel, Error, Final, Message, Place, Pulse, View, archive::Job, engine::Vote,
-    leader,
-    message::RATION_BYTES,
+    leader, message::RATION_BYTES,
 };
 use bulkhead_host::Event;
 use bulkhead_primitives::{OperatorId, codec};
@@ -34,7 +33,9 @@ impl Node {
 
     fn admit(&mut self, from: OperatorId, frame: &Bytes) -> Option<Message> {
         let now = self.host.now();
-        if frame.len() > SMALL_FRAME_BYTES && !self.ration.take(now, (from, "bytes"), frame.len(), RATION_BYTES) {
+        if frame.len() > SMALL_FRAME_BYTES
+            && !self.ration.take(now, (from, "bytes"), frame.len(), RATION_BYTES)
+        {
             return None;
         }
         let message: Message = codec::decode(frame).ok()?;

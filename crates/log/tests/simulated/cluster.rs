@@ -53,8 +53,12 @@ impl Cluster {
 
     pub async fn start_with(world: World, twins: &[usize]) -> Self {
         let (size, has_twins) = (SIZE + twins.len(), !twins.is_empty());
-        let cluster =
-            Self { world, has_twins, seats: (0..size).map(|_| Arc::default()).collect(), agreed: Arc::default() };
+        let cluster = Self {
+            world,
+            has_twins,
+            seats: (0..size).map(|_| Arc::default()).collect(),
+            agreed: Arc::default(),
+        };
         (0..size).for_each(|index| cluster.boot(index, Start::Voting));
         cluster.world.sleep(Duration::from_secs(1)).await;
         cluster
@@ -115,7 +119,7 @@ async fn operate(
     let _door = open_door(&host, index, mesh.clone()).await;
     for peer in roster.committee().peers(me) {
         let machine = peer.index() + if peer.index() < TWINS.len() { twin_offset } else { 0 };
-mesh.route(peer, &format!("m{machine}:1"), roster.key(peer).unwrap());
+        mesh.route(peer, &format!("m{machine}:1"), roster.key(peer).unwrap());
     }
     let mut verifier = Verifier::new(&roster);
     let mut record = |delivered: &Final| {
