@@ -1,0 +1,149 @@
+//! What expressions give. The parameters keep them from being folded while lowering.
+
+use crate::play::{Game, with_body};
+use bulkhead_language::scalar::{Binary, Scalar};
+use proptest::prelude::*;
+use serde_json::{Value as Json, json};
+
+#[track_caller]
+fn gives(body: &str, expected: Json) {
+    let mut game = Game::new(&with_body(
+        "n: u8, m: i8, who: Carrier, yes: bool",
+        &format!("output it to all = {{ {body} }};"),
+    ));
+    game.parameters = json!({ "n": 200, "m": -100, "who": "carrier-5", "yes": true });
+    assert_eq!(game.round(json!([]))["all"]["it"], expected, "{body}");
+}
+
+proptest! {
+    #[test]
+    fn arithmetic_is_that_of_machine_integers(x: u64, y: u64, cut in 0..64u32) {
+        macro_rules! agrees {
+            ($($native:ty: $scalar:expr),*) => {$(
+                let (a, b) = (x as $native, (y as i64 >> cut) as $native);
+                let apply = |binary: Binary| binary.apply($scalar, $scalar.wrap(a.into()), $scalar.wrap(b.into()));
+                let expected = [
+                    a.wrapping_add(b), a.wrapping_sub(b), a.wrapping_mul(b),
+                    a.saturating_add(b), a.saturating_sub(b), a.saturating_mul(b),
+                    if b == 0 { 0 } else { a.wrapping_div(b) }, if b == 0 { a } else { a.wrapping_rem(b) },
+                    a & b, a | b, a ^ b,
+                ];
+                for (binary, expected) in Binary::ALL.into_iter().zip(expected) {
+                    prop_assert_eq!(apply(binary), $scalar.wrap(expected.into()), "{} {} {}", a, binary.symbol(), b);
+                }
+                let shift = |binary: Binary| binary.apply($scalar, $scalar.wrap(a.into()), (cut + 3).into());
+                prop_assert_eq!(shift(Binary::ShiftLeft), $scalar.wrap(a.unbounded_shl(cut + 3).into()));
+                prop_assert_eq!(shift(Binary::ShiftRight), $scalar.wrap(a.unbounded_shr(cut + 3).into()));
+            )*};
+        }
+        agrees!(u8: Scalar::Unsigned(8), i8: Scalar::Signed(8), u64: Scalar::Unsigned(64), i64: Scalar::Signed(64));
+    }
+}
+
+#[test]
+fn arithmetic_is_total() {
+    gives("(n + 100, n +| 100, 100 - n, 100 -| n, n * 2, n *| 2)", json!([44, 255, 156, 0, 144, 255]));
+    gives("(m - 100, m -| 100, -m, m / 7, m % 7, m >> 200, n << 8)", json!([56, -128, 100, -14, -2, -1, 0]));
+    gives("(n / 0, n % 0, i8.MIN / (m + 99))", json!([0, 200, -128]));
+}
+
+#[test]
+fn operators_bind_as_in_rust() {
+    gives("(1 + 2 * 3, 1 << 2 + 1, 6 & 3 ^ 1 | 8, 10 - 3 - 2, -m as u8 + 1)", json!([7, 8, 11, 5, 101]));
+    gives("yes || n == 1 && !yes", json!(true));
+}
+
+#[test]
+fn integers_widen_silently_and_narrow_only_when_told() {
+    gives(
+        "(n + 100 as u16, m + n as i16, n as u4, m as u16, yes as u1, 300 as u8)",
+        json!([300, 100, 8, 65436, 1, 44]),
+    );
+    gives("let small: u2 = if yes { 3 } else { 1 }; small + 1", json!(0));
+    gives("(if yes { 1 } else { 0 }) + 5", json!(6));
+    gives("u64.MAX", json!(u64::MAX));
+}
+
+#[test]
+fn compound_values_compare_part_by_part() {
+    gives("((n, 1) < (n, 2), (n, 1) < (199, 2), [m, 0] <= [m, 0], m < 0)", json!([true, false, true, true]));
+    gives("{ a: n, b: who } == { b: who, a: 200 }", json!(true));
+    gives("(Some(n) < None, Some(n) == None, Some(1) < Some(n))", json!([true, false, true]));
+}
+
+#[test]
+fn what_an_absent_value_once_held_cannot_be_seen() {
+    let gone = "let gone = Some(n).filter(|_| !yes);";
+    gives(
+        &format!("{gone} (gone == None, gone < None, gone > None, gone.or_zero())"),
+        json!([true, false, false, 0]),
+    );
+    gives(
+        "let kept = [n, 1].filter(|x| x < 9); (kept[0], kept[1], kept[2], kept.get(1))",
+        json!([1, 0, 0, null]),
+    );
+}
+
+#[test]
+fn parties_are_values() {
+    gives(
+        "(who, who.number, who is Carrier, who is Alice, Alice < who)",
+        json!(["carrier-5", 5, true, false, true]),
+    );
+}
+
+#[test]
+fn records_are_built_and_taken_apart() {
+    gives(
+        "let r = { n, m }; let { m: low } = r; { n: 1, low, ..r }",
+        json!({ "n": 1, "m": -100, "low": -100 }),
+    );
+    gives(
+        "let mut r = { a: [n; 3], b: (1, 2) }; r.a[n - 199] += 5; r.b.1 = 7; r",
+        json!({ "a": [200, 205, 200], "b": [1, 7] }),
+    );
+}
+
+#[test]
+fn an_index_out_of_range_reads_zero_and_writes_nothing() {
+    gives("let mut a = [n, n]; a[n] = 1; (a, a[n])", json!([[200, 200], 0]));
+    gives("let mut a = [n, n].list(); a[n] = 1; a[1] = 2; (a, a[n])", json!([[200, 2], 0]));
+}
+
+#[test]
+fn lists_may_hold_lists() {
+    let rows = "let rows = (0..4).map(|i| { i, below: 0..i });";
+    gives(
+        &format!("{rows} rows.filter(|r| r.i != 1).reverse().map(|r| r.below)"),
+        json!([[0, 1, 2], [0, 1], []]),
+    );
+    gives(
+        &format!("{rows} (rows[n - 198].below, rows.filter(|r| r.i != 2).map(|r| r.below).flatten())"),
+        json!([[0, 1], [0, 0, 1, 2]]),
+    );
+    gives(
+        &format!("{rows} rows.group_by(|r| r.i % 2).map(|(_, rs)| rs.map(|r| r.below.sum()))"),
+        json!([[0, 1], [0, 3]]),
+    );
+}
+
+#[test]
+fn a_range_from_a_variable_is_cut_short() {
+    gives("((0..n as u64 << 40).count(), (n..100).count(), (198..n).list())", json!([4096, 0, [198, 199]]));
+}
+
+#[test]
+fn a_variable_takes_its_type_from_what_a_loop_puts_in_it() {
+    gives("let mut total = 0; for _ in 0..2 { total += n; } total", json!(144));
+    gives("let mut seen = []; for i in 0..4 { if i != 2 { seen = seen.push(i); } } seen", json!([0, 1, 3]));
+    let best = "if let Some(b) = best { best = Some({ n: b.n + i }); } else { best = Some({ n: 10 }); }";
+    gives(&format!("let mut best = None; for i in 0..4 {{ {best} }} best"), json!({ "n": 16 }));
+}
+
+#[test]
+fn functions_are_values_until_they_are_stored() {
+    gives(
+        "let add = |a| |b| a + b; let inc = add(1); (inc(n), [n].map(descending), [3, 9].fold(5, max))",
+        json!([201, [55], 9]),
+    );
+}

@@ -1,0 +1,118 @@
+//! `std` against Rust's own iterators, on a list in which a filter has left empty slots.
+
+use crate::play::{Game, with_body};
+use proptest::{collection::vec, prelude::*, test_runner::TestRunner};
+use serde_json::{Value as Json, json};
+use std::collections::BTreeMap;
+
+/// (key, tag), where the tag is the bid's own number and so shows how ties went.
+type Row = (u8, u8);
+
+/// `rows` is what is left of `bids`. `expected` also gets the number of each row's sender.
+#[track_caller]
+fn agrees(expression: &str, expected: impl Fn(&[Row], &[u32]) -> Json) {
+    let body = format!(
+        "input bids: [{{ key: u8, tag: u8, kept: bool }}] from Carrier {{read: sender, trust: sender}};
+         let bids = bids.filter(|bid| bid.kept);
+         let rows = bids.map(|bid| (bid.key, bid.tag));
+         output it to all = {expression};"
+    );
+    let game = std::cell::RefCell::new(Game::new(&with_body("", &body)));
+    let outcome = TestRunner::default().run(&vec((0..4u32, 0..5u8, any::<bool>()), 0..12), |mut drawn| {
+        drawn.sort_by_key(|bid| bid.0);
+        let tagged = || drawn.iter().zip(0u8..);
+        let bids = tagged().map(|((sender, key, kept), tag)| {
+            json!(["bids", format!("carrier-{sender}"), { "key": key, "tag": tag, "kept": kept }])
+        });
+        let (rows, senders): (Vec<_>, Vec<_>) =
+            tagged().filter(|(bid, _)| bid.2).map(|(bid, tag)| ((bid.1, tag), bid.0)).unzip();
+        prop_assert_eq!(&game.borrow_mut().round(bids.collect())["all"]["it"], &expected(&rows, &senders));
+        Ok(())
+    });
+    assert!(outcome.is_ok(), "{expression}: {outcome:?}");
+}
+
+fn sorted(rows: &[Row]) -> Vec<Row> {
+    let mut rows = rows.to_vec();
+    rows.sort_by_key(|row| row.0);
+    rows
+}
+
+fn grouped<K: Ord>(rows: &[Row], keys: impl IntoIterator<Item = K>) -> BTreeMap<K, Vec<Row>> {
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    keys.into_iter().zip(rows).for_each(|(key, &row)| groups.entry(key).or_default().push(row));
+    groups
+}
+
+#[test]
+fn totals() {
+    agrees("(rows.count(), rows.is_empty())", |rows, _| json!([rows.len(), rows.is_empty()]));
+    agrees("rows.sum_by(|(key, _)| key)", |rows, _| json!(rows.iter().map(|row| row.0).sum::<u8>()));
+    agrees("rows.running_totals(|(key, _)| key)", |rows, _| {
+        (0..rows.len())
+            .map(|last| json!([rows[last], rows[..=last].iter().map(|row| row.0).sum::<u8>()]))
+            .collect()
+    });
+    agrees("rows.fold(1 as u8, |so_far, (key, _)| so_far * 3 + key)", |rows, _| {
+        json!(rows.iter().fold(1u8, |so_far, row| so_far.wrapping_mul(3).wrapping_add(row.0)))
+    });
+}
+
+#[test]
+fn searches() {
+    agrees("(rows.first(), rows.last(), rows.get(2))", |rows, _| {
+        json!([rows.first(), rows.last(), rows.get(2)])
+    });
+    agrees("rows.find(|(key, _)| key > 2)", |rows, _| json!(rows.iter().find(|row| row.0 > 2)));
+    agrees("(rows.any(|r| r.0 == 1), rows.all(|r| r.0 > 0), rows.contains((2, 2)))", |rows, _| {
+        json!([rows.iter().any(|row| row.0 == 1), rows.iter().all(|row| row.0 > 0), rows.contains(&(2, 2))])
+    });
+}
+
+#[test]
+fn places() {
+    agrees("rows.enumerate()", |rows, _| json!(rows.iter().enumerate().collect::<Vec<_>>()));
+    agrees("rows.skip(1).take(2)", |rows, _| json!(rows.iter().skip(1).take(2).collect::<Vec<_>>()));
+    agrees("rows.zip(rows.skip(1))", |rows, _| json!(rows.windows(2).collect::<Vec<_>>()));
+    agrees("rows.reverse().concat(rows).push((9, 9))", |rows, _| {
+        json!(rows.iter().rev().chain(rows).chain([&(9, 9)]).collect::<Vec<_>>())
+    });
+}
+
+#[test]
+fn ties_go_to_the_earlier_row() {
+    agrees("rows.sort_by(|(key, _)| key)", |rows, _| json!(sorted(rows)));
+    agrees("rows.min_by(|(key, _)| key)", |rows, _| json!(sorted(rows).first()));
+    agrees("rows.max_by(|(key, _)| key)", |rows, _| json!(rows.iter().rev().max_by_key(|row| row.0)));
+    agrees("rows.sort_by(|(key, _)| descending(key)).first()", |rows, _| {
+        json!(rows.iter().rev().max_by_key(|row| row.0))
+    });
+    agrees("(rows.min(), rows.max())", |rows, _| json!([rows.iter().min(), rows.iter().max()]));
+    for wanted in [1, 2, 5] {
+        agrees(&format!("rows.smallest({wanted}, |(key, _)| key)"), |rows, _| {
+            (0..wanted).map(|place| json!(sorted(rows).get(place))).collect()
+        });
+    }
+}
+
+#[test]
+fn groups() {
+    agrees("rows.group_by(|(key, _)| key)", |rows, _| {
+        json!(Vec::from_iter(grouped(rows, rows.iter().map(|row| row.0))))
+    });
+    agrees("bids.by_sender(|_, own| own.count()).map_values(|count| count + 1)", |rows, senders| {
+        grouped(rows, senders)
+            .into_iter()
+            .map(|(sender, own)| (format!("carrier-{sender}"), own.len() + 1))
+            .collect()
+    });
+    agrees(
+        "bids.min_of_each_sender(|bid| bid.key).map(|bid| (bid.sender.number, bid.tag))",
+        |rows, senders| {
+            grouped(rows, senders)
+                .into_iter()
+                .map(|(sender, own)| json!([sender, sorted(&own)[0].1]))
+                .collect()
+        },
+    );
+}

@@ -1,0 +1,12 @@
+//! The language, tested through its source text.
+
+mod control;
+mod errors;
+mod examples;
+mod expressions;
+mod hostile;
+mod library;
+mod lowering;
+mod play;
+mod viaduct;
+mod well_formed;
