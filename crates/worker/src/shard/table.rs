@@ -235,7 +235,7 @@ mod tests {
             offers.map(|bids| (bids.counts, bids.senders, bids.sealed)).collect::<Vec<_>>()
         };
         let plain = batches(agreed.to_vec());
-        assert_eq!((&plain[0].0, &plain[0].1), (&vec![2, 1], &vec![party(0), party(1), party(2)]));
+        assert_eq!((&plain[0].0, &plain[0].1), (&vec![2], &vec![party(0), party(1)]));
         let strays = (3..20).map(|version| offer(3, 0, version));
         assert_eq!(batches(strays.chain(agreed.iter().rev().cloned()).collect()), plain);
     }

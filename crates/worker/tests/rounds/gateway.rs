@@ -1,0 +1,142 @@
+//! One bidder who talks to one gateway by hand.
+
+use crate::trial::{Site, Trial};
+use bulkhead_host::{Limits, Link};
+use bulkhead_primitives::{Digest, Party, SecretKey, Window, codec};
+use bulkhead_protocol::{
+    bidder::{Reply, Request},
+    fixtures::bidder_key,
+    motion::{Bidder, Change},
+    receipt::Basis,
+    sheet::{Bid, Header, Refusal, Sheet},
+};
+use bytes::Bytes;
+use std::time::Duration;
+
+const CARRIER: Party = Party { number: 77, role: 0 };
+
+struct Caller<'a> {
+    site: &'a Site,
+    genesis: Digest,
+    link: Link,
+}
+
+impl<'a> Caller<'a> {
+    async fn connect(site: &'a Site, operator: usize, key: &SecretKey) -> (Self, Reply) {
+        let (contact, limits) = (&site.cluster.operators[operator], Limits { frame_bytes: 1 << 24, queue_bytes: 1 << 24 });
+        let link = site.world.host().connect(&contact.gateways[0], key, &contact.key, limits).await.unwrap();
+        let mut caller = Self { site, genesis: site.admin.genesis().await.statement.id(), link };
+        let reply = caller.ask(Request::Hello { deployment: "rule".into() }).await.unwrap();
+        (caller, reply)
+    }
+
+    /// Admits a carrier, whose quota is three sheets, and connects it to every operator.
+    async fn admitted(site: &'a Site) -> Vec<Self> {
+        site.at(0, -3500).await;
+        let bidder = Bidder { party: CARRIER, key: bidder_key(CARRIER).public().clone(), quota_bytes: 3 * 272 };
+        site.admin.change(Change::Admit { deployment: 0, bidders: vec![bidder] }).await.unwrap();
+        site.world.sleep(Duration::from_millis(100)).await;
+        let connect = async |operator| Self::connect(site, operator, &bidder_key(CARRIER)).await.0;
+        futures::future::join_all((0..7).map(connect)).await
+    }
+
+    async fn ask(&mut self, request: Request) -> Option<Reply> {
+        self.link.sender.send(codec::encode(&request));
+        self.reply().await
+    }
+
+    async fn reply(&mut self) -> Option<Reply> {
+        let frame = self.site.world.host().timeout(Duration::from_millis(500), self.link.receiver.recv()).await??;
+        Some(codec::decode(&frame).unwrap())
+    }
+
+    /// The withdrawal of an offer that was never made, which changes no result.
+    fn sheet(&self, auction: u32, version: u64) -> Sheet {
+        let program = &self.site.program;
+        let input = program.form.inputs.iter().position(|input| input.slots > 1).unwrap() as u8;
+        let header = Header {
+            program: program.hash,
+            epoch: 0,
+            shard: Window::first(0).shard(program.shard_of(auction)),
+            party: CARRIER,
+            salt: [0; 16],
+            bids: vec![Bid { auction, input, slot: 0, version, withdrawn: true }],
+            clear: Bytes::new(),
+        };
+        Sheet::sign(header, Bytes::new(), &self.genesis, &bidder_key(CARRIER))
+    }
+
+    async fn submit(&mut self, sheet: Sheet) -> Result<Basis, Refusal> {
+        match self.ask(Request::Submit(vec![sheet])).await {
+            Some(Reply::Receipt(receipt)) => Ok(receipt.promise.statement.basis),
+            Some(Reply::Refused { reason, .. }) => Err(reason),
+            _ => panic!("a sheet got no verdict"),
+        }
+    }
+}
+
+#[test]
+fn a_stranger_learns_nothing() {
+    Trial { rounds: 1, ..Trial::default() }.run(20, async |site| {
+        site.at(0, -3000).await;
+        let (mut stranger, greeting) = Caller::connect(site, 0, &bidder_key(CARRIER)).await;
+        assert!(greeting == Reply::Unknown);
+        assert!(stranger.ask(Request::PadKeys { epoch: 0 }).await.is_none());
+    });
+}
+
+#[test]
+fn each_bad_sheet_gets_its_reason_from_whichever_sibling_serves_it() {
+    Trial { rounds: 1, workers: 2, shards: 2, ..Trial::default() }.run(21, async |site| {
+        let mut caller = Caller::admitted(site).await.remove(3);
+        for auction in [0, 1] {
+            let mut forged = caller.sheet(auction, 9);
+            forged.signature.0[0] ^= 1;
+            assert_eq!(caller.submit(forged).await, Err(Refusal::BadSignature));
+            let mut borrowed = caller.sheet(auction, 9);
+            borrowed.header.party.number = 0;
+            assert_eq!(caller.submit(borrowed).await, Err(Refusal::BadSignature));
+            let unlisted = 1000 + auction;
+            assert_eq!(caller.submit(caller.sheet(unlisted, 1)).await, Err(Refusal::UnknownAuction(unlisted)));
+            for version in 1..=3 {
+                assert!(caller.submit(caller.sheet(auction, version)).await.is_ok());
+            }
+            assert_eq!(caller.submit(caller.sheet(auction, 4)).await, Err(Refusal::OverQuota));
+        }
+    });
+}
+
+#[test]
+fn a_sheet_gets_the_same_verdict_long_after_and_from_an_operator_that_never_saw_it() {
+    Trial { rounds: 7, ..Trial::default() }.run(22, async |site| {
+        let mut callers = Caller::admitted(site).await;
+        for caller in &mut callers[..5] {
+            assert!(matches!(caller.submit(caller.sheet(0, 1)).await, Ok(Basis::Book { .. })));
+        }
+        let caller = &mut callers[6];
+        for (window, millis) in [(0, 5), (0, 2000), (6, 0)] {
+            site.at(window, millis).await;
+            assert_eq!(caller.submit(caller.sheet(0, 1)).await, Ok(Basis::AgreedSet));
+            assert_eq!(caller.submit(caller.sheet(0, 2)).await, Err(Refusal::Late));
+        }
+    });
+}
+
+#[test]
+fn a_forger_is_slowed_to_a_trickle_and_nobody_else_is() {
+    let findings = Trial { rounds: 1, ..Trial::default() }.run(23, async |site| {
+        let mut callers = Caller::admitted(site).await;
+        let flood = async |caller: &mut Caller| {
+            let (mut forged, mut refusals) = (caller.sheet(0, 1), 0);
+            forged.signature.0[0] ^= 1;
+            let end = site.world.now() + Duration::from_secs(2);
+            while site.world.now() < end {
+                assert_eq!(caller.submit(forged.clone()).await, Err(Refusal::BadSignature));
+                refusals += 1;
+            }
+            assert!(refusals < 60, "{refusals} forgeries were checked");
+        };
+        futures::future::join_all(callers.iter_mut().map(flood)).await;
+    });
+    assert_eq!(findings.saved, 1.0);
+}

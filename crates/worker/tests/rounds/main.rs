@@ -1,0 +1,10 @@
+//! Whole rounds in the simulator, with real control nodes and clients, while things happen to the workers.
+//!
+//! Every trial checks that the clients' results are the central program's on the saved bids, and that the public
+//! record passes its audit.
+
+#![allow(clippy::unwrap_used)]
+
+mod gateway;
+mod recovery;
+mod trial;

@@ -1,0 +1,158 @@
+use crate::trial::Trial;
+use bulkhead_protocol::operator::Policy;
+use bulkhead_simulator::Weather;
+use std::time::Duration;
+
+/// Two stages, with a secret that passes from the first to the second and one that lasts from round to round.
+const STAGES_AND_STATE: &str = include_str!("running_total.bh");
+
+#[test]
+fn siblings_share_the_shards_and_a_seed_replays_exactly() {
+    let run = || Trial { rounds: 2, workers: 2, shards: 3, ..Trial::default() }.run(1, async |_| ());
+    let findings = run();
+    assert_eq!((findings.saved, findings.count("record-adopted")), (1.0, 0));
+    assert_eq!(findings.fingerprint, run().fingerprint);
+}
+
+#[test]
+fn five_operators_suffice_with_nothing_made_ahead() {
+    let trial = Trial { policy: Policy { cold: true, ..Policy::default() }, ..Trial::default() };
+    let findings = trial.run(2, async |site| {
+        site.at(0, -2000).await;
+        site.kill(0);
+        site.kill(4);
+    });
+    assert_eq!(findings.saved, 1.0);
+}
+
+#[test]
+fn every_worker_loses_power_at_any_point_of_a_close() {
+    for millis in [-2000, 3, 15, 30, 45, 60, 100, 340, 400] {
+        let findings = Trial { rounds: 2, ..Trial::default() }.run(3, async |site| {
+            site.at(0, millis).await;
+            (0..7).for_each(|operator| site.start_worker(operator, 0));
+        });
+        assert_eq!((findings.saved, findings.count("shard-restarted")), (1.0, 7), "at {millis} ms");
+    }
+}
+
+#[test]
+fn workers_outlive_their_control_nodes() {
+    let findings = Trial::default().run(4, async |site| {
+        site.at(0, 10).await;
+        (0..3).for_each(|operator| site.start_control(operator));
+        site.at(1, -500).await;
+        site.control(5).wipe();
+        site.start_control(5);
+    });
+    assert_eq!((findings.saved, findings.count("shard-restarted")), (1.0, 0));
+    assert!(findings.count("feed-restart") >= 4);
+}
+
+#[test]
+fn an_empty_disk_gets_every_record_back_and_is_then_relied_on() {
+    let findings = Trial { rounds: 8, ..Trial::default() }.run(5, async |site| {
+        site.at(5, 2000).await;
+        site.worker(2, 0).wipe();
+        site.start_worker(2, 0);
+        site.serving(2).await;
+        site.kill(0);
+        site.kill(1);
+        site.at(7, 2000).await;
+        let records = (0..8).map(|round| format!("record-d0-r{round}-s0-0"));
+        let open = ["intake-d0-r8-s0-0", "intake-d0-r9-s0-0", "mark-d0-0"].map(String::from);
+        assert_eq!(site.journals(2, 0).await, open.into_iter().chain(records).collect::<Vec<_>>());
+    });
+    assert_eq!((findings.saved, findings.count("shard-rebuilding"), findings.count("record-adopted")), (1.0, 1, 6));
+}
+
+#[test]
+fn every_disk_is_lost_in_turn() {
+    let findings = Trial { rounds: 5, ..Trial::default() }.run(6, async |site| {
+        site.at(0, 1000).await;
+        for operator in 0..7 {
+            site.worker(operator, 0).wipe();
+            site.start_worker(operator, 0);
+            site.serving(operator).await;
+        }
+    });
+    assert_eq!((findings.saved, findings.count("shard-rebuilding")), (1.0, 7));
+}
+
+#[test]
+fn a_disk_from_before_the_last_life_is_known_to_be_old() {
+    let findings = Trial::default().run(7, async |site| {
+        site.at(0, -2500).await;
+        let backup = site.worker(3, 0).image();
+        site.start_worker(3, 0);
+        site.at(1, -2000).await;
+        site.worker(3, 0).restore(&backup);
+        site.start_worker(3, 0);
+    });
+    assert_eq!((findings.count("shard-restarted"), findings.count("shard-rebuilding")), (1, 1));
+}
+
+#[test]
+fn with_two_dead_for_good_a_restarted_worker_goes_on_after_its_grace() {
+    let findings = Trial::default().run(8, async |site| {
+        site.at(0, -1500).await;
+        site.kill(5);
+        site.kill(6);
+        site.start_worker(0, 0);
+    });
+    assert!(findings.count("intake-after-grace") > 0);
+}
+
+#[test]
+fn a_worker_that_slept_through_rounds_adopts_them() {
+    let findings = Trial { rounds: 8, ..Trial::default() }.run(9, async |site| {
+        site.at(0, -100).await;
+        site.worker(1, 0).pause();
+        site.at(5, 1000).await;
+        site.worker(1, 0).resume();
+        site.at(6, 1000).await;
+        site.kill(2);
+        site.kill(3);
+    });
+    assert_eq!(findings.saved, 1.0);
+    assert!(findings.count("record-adopted") >= 5);
+}
+
+#[test]
+fn a_lost_workers_shard_moves_to_its_sibling() {
+    let policy = Policy { worker_lost_ms: 1000, ..Policy::default() };
+    let findings = Trial { rounds: 5, workers: 2, shards: 2, policy, ..Trial::default() }.run(10, async |site| {
+        site.at(0, -1500).await;
+        site.worker(4, 1).crash();
+        site.at(1, 0).await;
+        site.serving(4).await;
+        site.kill(0);
+        site.kill(1);
+    });
+    assert_eq!((findings.saved, findings.count("shard-rebuilding")), (1.0, 1));
+}
+
+#[test]
+fn carried_secrets_survive_restarts_lost_disks_and_new_seeds() {
+    let policy = Policy { epoch_s: 5, ..Policy::default() };
+    let trial = Trial { source: STAGES_AND_STATE, rounds: 4, shards: 2, policy, ..Trial::default() };
+    let findings = trial.run(11, async |site| {
+        site.at(0, 1000).await;
+        (0..7).for_each(|operator| site.start_worker(operator, 0));
+        site.at(5, 1000).await;
+        site.worker(6, 0).wipe();
+        site.start_worker(6, 0);
+        site.serving(6).await;
+        site.kill(0);
+        site.kill(1);
+    });
+    assert_eq!(findings.saved, 1.0);
+}
+
+#[test]
+fn rounds_finish_in_a_storm() {
+    Trial { rounds: 2, workers: 2, shards: 2, ..Trial::default() }.run(12, async |site| {
+        site.at(0, -3000).await;
+        site.world.set_weather(Weather { straggle_max: Duration::from_secs(1), ..Weather::STORMY });
+    });
+}
