@@ -8,7 +8,7 @@ use bulkhead_primitives::{PublicKey, SecretKey};
 use bytes::Bytes;
 use rand::RngExt;
 use std::{future::poll_fn, io, sync::Arc, time::Duration};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
 
 const PAUSE_MIN: Duration = Duration::from_millis(20);
 const PAUSE_MAX: Duration = Duration::from_secs(2);
@@ -82,16 +82,17 @@ impl Host {
     pub fn dial(&self, dial: Dial) -> (Sender, Events) {
         let (deliveries, queue) = mpsc::unbounded_channel();
         let chute = Chute::new((), deliveries, dial.limits);
-        let (sender, task) = self.dial_into(dial, chute);
+        let (sender, task) = self.dial_into(dial, chute, Arc::default());
         (sender, Events { queue, _task: task })
     }
 
-    pub(crate) fn dial_into<From>(&self, dial: Dial, chute: Chute<From>) -> (Sender, Task)
+    /// `back` cuts a pause between attempts short.
+    pub(crate) fn dial_into<From>(&self, dial: Dial, chute: Chute<From>, back: Arc<Notify>) -> (Sender, Task)
     where
         From: Copy + Send + Sync + 'static,
     {
         let sender = Sender::new(dial.limits.queue_bytes);
-        let dialler = Dialler { host: self.clone(), dial, outbox: sender.clone(), chute };
+        let dialler = Dialler { host: self.clone(), dial, outbox: sender.clone(), chute, back };
         (sender, self.spawn(dialler.run()))
     }
 }
@@ -101,6 +102,7 @@ struct Dialler<From> {
     dial: Dial,
     outbox: Sender,
     chute: Chute<From>,
+    back: Arc<Notify>,
 }
 
 impl<From: Copy + Send + Sync + 'static> Dialler<From> {
@@ -125,7 +127,9 @@ impl<From: Copy + Send + Sync + 'static> Dialler<From> {
                     self.outbox.take();
                 }
             }
-            self.host.sleep(random.random_range(pause / 2..=pause)).await;
+            let rest = random.random_range(pause / 2..=pause);
+            self.host.sleep(PAUSE_MIN / 2).await;
+            self.host.timeout(rest - PAUSE_MIN / 2, self.back.notified()).await;
             pause = (pause * 3 / 2).min(PAUSE_MAX);
         }
     }

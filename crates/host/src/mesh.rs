@@ -14,7 +14,7 @@ use std::{
     collections::{BTreeMap, VecDeque},
     sync::Arc,
 };
-use tokio::sync::mpsc;
+use tokio::sync::{Notify, mpsc};
 
 /// An operator has more than one link to us while an old one lingers, or while it moves a shard.
 const ADOPTED_MAX: usize = 4;
@@ -37,6 +37,7 @@ struct Route {
     address: String,
     peer: PublicKey,
     sender: Sender,
+    back: Arc<Notify>,
     _task: Task,
 }
 
@@ -83,12 +84,18 @@ impl Mesh {
             limits: *limits,
             greeting: greeting.clone(),
         };
-        let (sender, task) = host.dial_into(dial, self.chute(operator));
-        routes.insert(operator, Route { address: address.into(), peer: peer.clone(), sender, _task: task });
+        let back = Arc::<Notify>::default();
+        let (sender, task) = host.dial_into(dial, self.chute(operator), back.clone());
+        routes.insert(
+            operator,
+            Route { address: address.into(), peer: peer.clone(), sender, back, _task: task },
+        );
     }
 
     /// Hears `operator` on a link that it dialled. The caller has checked that the key is that operator's.
     pub fn adopt(&self, operator: OperatorId, link: Link) {
+        // It is evidently up, so if we have been failing to reach it, now is the time to try.
+        self.0.routes.read().get(&operator).inspect(|route| route.back.notify_one());
         let (mut receiver, chute) = (link.receiver, self.chute(operator));
         receiver.limit_frames(self.0.limits.frame_bytes);
         let task = self.0.host.spawn(async move {

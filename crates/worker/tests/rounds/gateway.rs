@@ -23,7 +23,8 @@ struct Caller<'a> {
 
 impl<'a> Caller<'a> {
     async fn connect(site: &'a Site, operator: usize, key: &SecretKey) -> (Self, Reply) {
-        let (contact, limits) = (&site.cluster.operators[operator], Limits { frame_bytes: 1 << 24, queue_bytes: 1 << 24 });
+        let (contact, limits) =
+            (&site.cluster.operators[operator], Limits { frame_bytes: 1 << 24, queue_bytes: 1 << 24 });
         let link = site.world.host().connect(&contact.gateways[0], key, &contact.key, limits).await.unwrap();
         let mut caller = Self { site, genesis: site.admin.genesis().await.statement.id(), link };
         let reply = caller.ask(Request::Hello { deployment: "rule".into() }).await.unwrap();
@@ -33,7 +34,8 @@ impl<'a> Caller<'a> {
     /// Admits a carrier, whose quota is three sheets, and connects it to every operator.
     async fn admitted(site: &'a Site) -> Vec<Self> {
         site.at(0, -3500).await;
-        let bidder = Bidder { party: CARRIER, key: bidder_key(CARRIER).public().clone(), quota_bytes: 3 * 272 };
+        let bidder =
+            Bidder { party: CARRIER, key: bidder_key(CARRIER).public().clone(), quota_bytes: 3 * 272 };
         site.admin.change(Change::Admit { deployment: 0, bidders: vec![bidder] }).await.unwrap();
         site.world.sleep(Duration::from_millis(100)).await;
         let connect = async |operator| Self::connect(site, operator, &bidder_key(CARRIER)).await.0;
@@ -46,7 +48,8 @@ impl<'a> Caller<'a> {
     }
 
     async fn reply(&mut self) -> Option<Reply> {
-        let frame = self.site.world.host().timeout(Duration::from_millis(500), self.link.receiver.recv()).await??;
+        let frame =
+            self.site.world.host().timeout(Duration::from_millis(500), self.link.receiver.recv()).await??;
         Some(codec::decode(&frame).unwrap())
     }
 
@@ -97,7 +100,10 @@ fn each_bad_sheet_gets_its_reason_from_whichever_sibling_serves_it() {
             borrowed.header.party.number = 0;
             assert_eq!(caller.submit(borrowed).await, Err(Refusal::BadSignature));
             let unlisted = 1000 + auction;
-            assert_eq!(caller.submit(caller.sheet(unlisted, 1)).await, Err(Refusal::UnknownAuction(unlisted)));
+            assert_eq!(
+                caller.submit(caller.sheet(unlisted, 1)).await,
+                Err(Refusal::UnknownAuction(unlisted))
+            );
             for version in 1..=3 {
                 assert!(caller.submit(caller.sheet(auction, version)).await.is_ok());
             }

@@ -63,7 +63,10 @@ fn an_empty_disk_gets_every_record_back_and_is_then_relied_on() {
         let open = ["intake-d0-r8-s0-0", "intake-d0-r9-s0-0", "mark-d0-0"].map(String::from);
         assert_eq!(site.journals(2, 0).await, open.into_iter().chain(records).collect::<Vec<_>>());
     });
-    assert_eq!((findings.saved, findings.count("shard-rebuilding"), findings.count("record-adopted")), (1.0, 1, 6));
+    assert_eq!(
+        (findings.saved, findings.count("shard-rebuilding"), findings.count("record-adopted")),
+        (1.0, 1, 6)
+    );
 }
 
 #[test]
@@ -121,14 +124,15 @@ fn a_worker_that_slept_through_rounds_adopts_them() {
 #[test]
 fn a_lost_workers_shard_moves_to_its_sibling() {
     let policy = Policy { worker_lost_ms: 1000, ..Policy::default() };
-    let findings = Trial { rounds: 5, workers: 2, shards: 2, policy, ..Trial::default() }.run(10, async |site| {
-        site.at(0, -1500).await;
-        site.worker(4, 1).crash();
-        site.at(1, 0).await;
-        site.serving(4).await;
-        site.kill(0);
-        site.kill(1);
-    });
+    let findings =
+        Trial { rounds: 5, workers: 2, shards: 2, policy, ..Trial::default() }.run(10, async |site| {
+            site.at(0, -1500).await;
+            site.worker(4, 1).crash();
+            site.at(1, 0).await;
+            site.serving(4).await;
+            site.kill(0);
+            site.kill(1);
+        });
     assert_eq!((findings.saved, findings.count("shard-rebuilding")), (1.0, 1));
 }
 

@@ -68,13 +68,23 @@ fn address(machine: &Machine) -> String {
 impl Trial {
     pub fn run(self, seed: u64, script: impl AsyncFnOnce(&Site)) -> Findings {
         let engine = Engine::new(Arc::new(compile(self.source, Options::default()).unwrap()));
-        let shape = Arbitrary { rounds: self.rounds, auctions: 5, members: 3, slots: 2, equivocate: 0.03, seed, ..Arbitrary::default() };
+        let shape = Arbitrary {
+            rounds: self.rounds,
+            auctions: 5,
+            members: 3,
+            slots: 2,
+            equivocate: 0.03,
+            seed,
+            ..Arbitrary::default()
+        };
         let workload = Arc::new(shape.generate(engine.program().interface()));
         Simulation::new(seed).time_limit(Duration::from_secs(600)).run(|world| async move {
             let site = Site::start(world.clone(), self, &engine).await;
-            let (outcome, ()) = futures::join!(play_workload(site.play(&engine), workload.clone()), script(&site));
+            let (outcome, ()) =
+                futures::join!(play_workload(site.play(&engine), workload.clone()), script(&site));
             let Outcome { played, agreed, lines, .. } = outcome.unwrap();
-            let differences = compare(&evaluate(&bulkhead_language::lower(self.source).unwrap(), &agreed, 0), &lines);
+            let differences =
+                compare(&evaluate(&bulkhead_language::lower(self.source).unwrap(), &agreed, 0), &lines);
             assert!(differences.is_empty(), "{differences:?}");
             played.record().await.unwrap().audit(&engine).unwrap();
             assert!(!world.paths().contains_key("accuse") && !world.paths().contains_key("results-differ"));
@@ -121,7 +131,9 @@ impl Site {
             singly: false,
             patience: Duration::from_secs(200),
             listener: Arc::new(move |happening| match happening {
-                Happening::Closes { window, at } if window == Window::first(0) => *first_close.lock() = Some(at),
+                Happening::Closes { window, at } if window == Window::first(0) => {
+                    *first_close.lock() = Some(at)
+                }
                 _ => {}
             }),
         }
