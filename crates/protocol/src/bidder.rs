@@ -73,6 +73,7 @@ pub enum Reply {
         epoch: Epoch,
         keys: Bytes,
     },
+    /// A round that closed several rounds ago has only its epoch left. Its auctions are in its results.
     Auctions {
         round: u64,
         which: Interest,

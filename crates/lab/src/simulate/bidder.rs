@@ -52,7 +52,7 @@ impl Bidder {
     }
 
     /// Ends once the last window has been read and every sheet has a fate.
-    pub async fn run(&self, host: Host, cluster: Cluster, history: &History) -> Result<(), Error> {
+    pub async fn run(self: Arc<Self>, host: Host, cluster: Cluster, history: &History) -> Result<(), Error> {
         let client = self.start(&host, cluster, history).await?;
         let unread = client.first_unread().unwrap_or(Window::first(self.exchange.id));
         // A crash can fall between a sheet's sync and our hearing of it.
@@ -60,10 +60,12 @@ impl Bidder {
             client.sheets(round).await?.into_iter().for_each(|progress| history.sent(progress.sheet));
         }
         let windows = self.exchange.windows().filter(|window| *window >= unread);
-        let mut results =
-            stream::iter(windows).map(|window| self.take_part(&host, &client, window)).buffered(3);
+        let mut results = stream::iter(windows)
+            .map(|window| host.spawn(self.clone().take_part(host.clone(), client.clone(), window)))
+            .buffered(3);
         while let Some(published) = results.next().await {
             let published = published?;
+            tracing::debug!(window = %published.head.statement.window, "read");
             history.read(self.party, published.clone());
             client.mark_read(&published.head.statement).await?;
         }
@@ -86,11 +88,23 @@ impl Bidder {
         }
     }
 
-    async fn take_part(&self, host: &Host, client: &Client, window: Window) -> Result<Published, Error> {
+    async fn take_part(
+        self: Arc<Self>,
+        host: Host,
+        client: Client,
+        window: Window,
+    ) -> Result<Published, Error> {
         let send = async |(moment, orders): (&Time, &Vec<Order>)| {
             host.sleep_until(*moment).await;
-            let tickets = client.submit(window, orders.clone()).await?;
-            try_join_all(tickets.into_iter().map(Ticket::verdict)).await
+            let tickets = match client.submit(window, orders.clone()).await {
+                // The operators no longer list a round that is long over.
+                Err(Error::Orders(_)) if client.calendar().await.open > window => Vec::new(),
+                tickets => tickets?,
+            };
+            tracing::debug!(%window, sheets = tickets.len(), "submitted");
+            let verdicts = try_join_all(tickets.into_iter().map(Ticket::verdict)).await;
+            tracing::debug!(%window, ?verdicts);
+            verdicts
         };
         let sending = try_join_all(self.agenda.get(&window).into_iter().flatten().map(send));
         let (_, published) = futures::future::try_join(sending, client.results(window, &self.focus)).await?;

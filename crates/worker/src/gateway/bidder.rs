@@ -88,7 +88,8 @@ fn fact(view: &View, account: &Account, request: Request) -> Option<Reply> {
         }
         Request::Auctions { round, which } => {
             let stand = deployment.stand(Window { deployment: deployment.id, round, stage: 0 });
-            matches!(stand, Stand::Open | Stand::Agreed).then(|| {
+            // A bidder that has been away for long still needs the epoch, to decrypt its results.
+            (stand != Stand::Future).then(|| {
                 // Looking through the listing is work, however little it finds.
                 account.charge(deployment.auctions(round).len());
                 let auctions = auctions(deployment, round, &which, account.party);
