@@ -104,7 +104,7 @@ impl Client {
     pub async fn submit(&self, window: Window, orders: Vec<Order>) -> Result<Vec<Ticket>, Error> {
         let auctions: Vec<_> = orders.iter().map(|order| order.auction).collect();
         let (epoch, listing) = self.listing(window.round, &auctions).await;
-        let pad_keys = self.pad_keys(epoch).await;
+        let pad_keys = self.pad_keys(epoch).await.ok_or(Error::Expired(window))?;
         let mut desk = self.0.desk.clone().lock_owned().await;
         for order in orders.iter().filter(|it| it.version.is_none() && listing.contains_key(&it.auction)) {
             let shard = window.shard(self.program().shard_of(order.auction));

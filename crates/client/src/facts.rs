@@ -105,12 +105,13 @@ impl Client {
         }
     }
 
-    /// Fetched once an epoch, and kept in memory only.
-    pub(crate) async fn pad_keys(&self, epoch: Epoch) -> Arc<PadKeys> {
+    /// Fetched once an epoch, and kept in memory only. `None` if a quorum say that the epoch's seeds are gone.
+    pub(crate) async fn pad_keys(&self, epoch: Epoch) -> Option<Arc<PadKeys>> {
         if let Some(keys) = self.0.pad_keys.lock().get(&epoch) {
-            return keys.clone();
+            return Some(keys.clone());
         }
-        let committee = self.committee();
+        let (committee, host) = (self.committee(), &self.0.host);
+        let give_up = host.now() + PATIENCE;
         let judge = |answers: &Answers<Reply>| {
             let held = |reply: &Reply| match reply {
                 Reply::PadKeys { keys, .. } => codec::decode::<HeldPadKeys>(keys).ok(),
@@ -118,13 +119,15 @@ impl Client {
             };
             let held: Vec<_> =
                 answers.iter().filter_map(|(from, reply)| Some((*from, held(reply)?))).collect();
-            PadKeys::agreed(committee, held.iter().map(|(operator, keys)| (*operator, keys)))
+            let is_gone = answers.len() - held.len() >= committee.quorum() && host.now() > give_up;
+            let keys = PadKeys::agreed(committee, held.iter().map(|(operator, keys)| (*operator, keys)));
+            (keys.is_some() || is_gone).then_some(keys)
         };
         let is_answer =
             move |reply: &Reply| matches!(reply, Reply::PadKeys { epoch: of, .. } if *of == epoch);
-        let keys = Arc::new(self.0.board.ask_all(&Request::PadKeys { epoch }, is_answer).until(judge).await);
+        let keys = Arc::new(self.0.board.ask_all(&Request::PadKeys { epoch }, is_answer).until(judge).await?);
         self.0.pad_keys.lock().insert(epoch, keys.clone());
-        keys
+        Some(keys)
     }
 }
 

@@ -83,6 +83,8 @@ pub enum Error {
     Orders(Vec<(usize, String)>),
     #[error("the operators have certified two histories at {0}; more of them cheat than the protocol allows")]
     Fork(Window),
+    #[error("round {} is so old that the operators have erased the keys to it", .0.round)]
+    Expired(Window),
     #[error(transparent)]
     Disk(#[from] DiskError),
     #[error("the client has stopped, because its disk failed or it was dropped")]

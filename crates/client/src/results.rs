@@ -72,7 +72,7 @@ pub enum Ending {
 struct Opener {
     client: Client,
     window: Window,
-    pad_keys: Arc<PadKeys>,
+    pad_keys: Option<Arc<PadKeys>>,
     /// The head whose signatures have been checked.
     head: Mutex<Option<Certificate<Head>>>,
 }
@@ -223,12 +223,13 @@ impl Opener {
             Outcome::Result { public, private } => {
                 let decrypt = |(_, ciphertext): &(Party, Vec<u8>)| {
                     let mut bytes = ciphertext.clone();
-                    self.pad_keys.open_output(self.window, *auction, &mut bytes);
-                    self.client.engine().finish(&seat, &bytes)
+                    let pad_keys = self.pad_keys.as_ref().ok_or(Error::Expired(self.window))?;
+                    pad_keys.open_output(self.window, *auction, &mut bytes);
+                    self.client.engine().finish(&seat, &bytes).map_err(|error| Error::Program(error.to_string()))
                 };
                 let mine = private.iter().find(|(recipient, _)| *recipient == seat.party);
                 let private =
-                    mine.map(decrypt).transpose().map_err(|error| Error::Program(error.to_string()))?;
+                    mine.map(decrypt).transpose()?;
                 Ending::Result { public: public.clone(), private }
             }
         };

@@ -68,7 +68,7 @@ pub enum Reply {
     /// To `Hello`: the operator knows no such deployment, or no party with this key in it.
     Unknown,
     Calendar(Calendar),
-    /// The operator's part of the party's pad keys, encoded.
+    /// The operator's part of the party's pad keys, encoded. Empty for a past epoch whose seeds it lacks.
     PadKeys {
         epoch: Epoch,
         keys: Bytes,

@@ -253,7 +253,14 @@ impl Bidder {
         ensure!(window.round <= open.round + 1, "round {} has not opened", window.round);
         let focus = if all { Focus::EVERYTHING } else { Focus::OWN };
         loop {
-            let published = self.client.results(window, &focus).await?;
+            let published = match self.client.results(window, &focus).await {
+                Err(error @ Error::Expired(_)) if chosen.is_none() => {
+                    eprintln!("warning: a private result cannot be read, because {error}");
+                    window = window.next(stages);
+                    continue;
+                }
+                published => published?,
+            };
             self.show(&published)?;
             if chosen.is_none() {
                 self.client.mark_read(&published.head.statement).await?;

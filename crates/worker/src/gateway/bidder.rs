@@ -83,8 +83,12 @@ fn fact(view: &View, account: &Account, request: Request) -> Option<Reply> {
             Some(Reply::Calendar(Calendar { open: deployment.first_open(), schedule: deployment.schedule }))
         }
         Request::PadKeys { epoch } => {
-            let keys = view.seeds.get(&epoch)?.pad_keys(deployment.id, account.party);
-            Some(Reply::PadKeys { epoch, keys: codec::encode(&keys) })
+            let keys = match view.seeds.get(&epoch) {
+                Some(seeds) => codec::encode(&seeds.pad_keys(deployment.id, account.party)),
+                None if epoch < view.ledger.epoch() => Default::default(),
+                None => return None,
+            };
+            Some(Reply::PadKeys { epoch, keys })
         }
         Request::Auctions { round, which } => {
             let stand = deployment.stand(Window { deployment: deployment.id, round, stage: 0 });

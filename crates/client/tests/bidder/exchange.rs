@@ -1,0 +1,176 @@
+//! Seven real operators in the simulator, with `lane` deployed. A test may rewrite what a bidder hears.
+
+use bulkhead_client::{Admin, Client, Config, Ending, Fate, Focus, Order};
+use bulkhead_engine::Engine;
+use bulkhead_host::{
+    Host,
+    backend::{Acceptor, Attempt, Backends, Connection, Network, Reader},
+};
+use bulkhead_primitives::{Committee, OperatorId, Party, PublicKey, SecretKey, Window, codec};
+use bulkhead_protocol::{
+    admin::Phase,
+    bidder::Reply,
+    genesis::{Cluster, Contact},
+    motion::{Bidder, Change, Schedule},
+    operator::Policy,
+};
+use bulkhead_sharing::Shape;
+use bulkhead_simulator::{Machine, World};
+use bytes::Bytes;
+use serde_json::{Value as Json, json};
+use std::{
+    io,
+    sync::Arc,
+    task::{Context, Poll, ready},
+};
+
+const LANE: &str = include_str!("../../../../examples/lane.bh");
+pub const WINDOW: Window = Window { deployment: 0, round: 0, stage: 0 };
+pub const CARRIER: Party = Party { number: 0, role: 0 };
+pub const SHIPPER: Party = Party { number: 0, role: 1 };
+pub const AUCTIONS: usize = 3;
+const WORKERS: usize = 2;
+
+pub struct Exchange {
+    pub world: World,
+    pub admin: Admin,
+    engine: Engine,
+}
+
+/// Changes a reply from an operator, or loses it.
+pub type Lie = Arc<dyn Fn(OperatorId, Reply) -> Option<Reply> + Send + Sync>;
+
+pub fn operator_key(operator: OperatorId) -> SecretKey {
+    SecretKey::from_seed(&[operator.0; 32])
+}
+
+pub fn party_key(party: Party) -> SecretKey {
+    SecretKey::from_seed(&[100 + party.to_word() as u8; 32])
+}
+
+pub fn offer(auction: u32, linehaul: u32) -> Order {
+    let value = Some(json!({"linehaul": linehaul, "fuel": 0, "transit": 1}));
+    Order { auction, input: 1, slot: 0, version: None, value }
+}
+
+pub fn terms(auction: u32, reserve: u32) -> Order {
+    Order { input: 0, value: Some(json!({"reserve": reserve, "max_transit": 9})), ..offer(auction, 0) }
+}
+
+/// Submits one order, and waits for its fate.
+pub async fn send(client: &Client, order: Order) -> Fate {
+    client.submit(WINDOW, vec![order]).await.unwrap().remove(0).verdict().await.unwrap().fate
+}
+
+impl Exchange {
+    pub async fn open(world: World) -> Self {
+        let contact = |operator: OperatorId| Contact {
+            key: operator_key(operator).public().clone(),
+            control: format!("{operator}:0"),
+            gateways: (1..=WORKERS).map(|port| format!("{operator}:{port}")).collect(),
+        };
+        let cluster = Cluster { operators: Committee::Seven.operators().map(contact).collect() };
+        let admin_key = SecretKey::from_seed(&[99; 32]);
+        for operator in Committee::Seven.operators() {
+            boot(&world, &cluster, operator, admin_key.public());
+        }
+        let admin = Admin::of_all(&world.host(), &cluster, &admin_key).unwrap();
+        admin.until(7, |status| (status.phase == Phase::Ready).then_some(())).await;
+
+        let engine = Engine::new(bulkhead_compiler::compile(LANE, Default::default()).unwrap().into());
+        let program = bulkhead_deployment::describe("lane", LANE, &engine, 1, Shape::SMALL).into();
+        let bidder = |party| Bidder { party, key: party_key(party).public().clone(), quota_bytes: 1 << 20 };
+        admin.change(Change::Deploy { program, schedule: Schedule::BY_HAND }).await.unwrap();
+        admin.change(Change::Admit { deployment: 0, bidders: [CARRIER, SHIPPER].map(bidder).into() }).await.unwrap();
+        admin.list(0, 0, 0, vec![vec![SHIPPER.to_word(), 100]; AUCTIONS]).await.unwrap();
+        Self { world, admin, engine }
+    }
+
+    /// Port 0 is the control node, and the rest are workers.
+    pub fn node(&self, operator: u8, port: usize) -> Machine {
+        self.world.machine(&format!("operator-{operator}:{port}"))
+    }
+
+    pub fn machine(&self, party: Party) -> Machine {
+        self.world.machine(&format!("{party:?}"))
+    }
+
+    pub fn config(&self, party: Party) -> Config {
+        let config = Config::new(self.admin.cluster().clone(), "lane".into(), party_key(party));
+        Config { engine: Some(self.engine.clone()), ..config }
+    }
+
+    pub async fn client(&self, party: Party) -> Client {
+        self.client_hearing(party, Arc::new(|_, reply| Some(reply))).await
+    }
+
+    /// Boots the party's machine, on whatever its disk holds.
+    pub async fn client_hearing(&self, party: Party, lie: Lie) -> Client {
+        let backends = self.machine(party).boot().backends().clone();
+        let network = Arc::new(Lying { network: backends.network.clone(), lie });
+        Client::start(Host::new(Backends { network, ..backends }), self.config(party)).await.unwrap()
+    }
+
+    /// Closes the window, and gives each of the client's auctions with its public and private outputs.
+    pub async fn results(&self, client: &Client) -> Vec<(u32, Json)> {
+        self.admin.close(WINDOW).await;
+        let show = |ending: &Ending| match ending {
+            Ending::Result { public, private } => json!([self.engine.public(public).unwrap(), private]),
+            Ending::Abort { .. } => json!("abort"),
+        };
+        let published = client.results(WINDOW, &Focus::OWN).await.unwrap();
+        assert!(published.results.iter().all(|result| result.named.is_empty()), "an honest bidder was named");
+        published.results.iter().map(|result| (result.auction, show(&result.ending))).collect()
+    }
+}
+
+fn boot(world: &World, cluster: &Cluster, operator: OperatorId, admin: &PublicKey) {
+    let Contact { control, gateways, .. } = cluster.operators[operator.index()].clone();
+    let (policy, key) = (Policy::default(), operator_key(operator));
+    for address in gateways.clone() {
+        let (host, listen, control) = (world.machine(&address).boot(), address.clone(), control.clone());
+        let config = bulkhead_worker::Config { control, listen, address, cold: false, grace: policy.grace() };
+        host.spawn(bulkhead_worker::run(host.clone(), config, key.clone())).detach();
+    }
+    let host = world.machine(&control).boot();
+    let (cluster, admin) = (cluster.clone(), admin.clone());
+    let config = bulkhead_control::Config { cluster, listen: control, admin, workers: gateways, policy };
+    host.spawn(bulkhead_control::run(host.clone(), config, key)).detach();
+}
+
+struct Lying {
+    network: Arc<dyn Network>,
+    lie: Lie,
+}
+
+impl Network for Lying {
+    fn listen<'a>(&'a self, address: &'a str, key: &'a SecretKey) -> Attempt<'a, Box<dyn Acceptor>> {
+        self.network.listen(address, key)
+    }
+
+    fn connect<'a>(&'a self, address: &'a str, key: &'a SecretKey, peer: &'a PublicKey) -> Attempt<'a, Connection> {
+        Box::pin(async move {
+            let connection = self.network.connect(address, key, peer).await?;
+            let from = Committee::Seven.operators().find(|it| operator_key(*it).public() == peer).unwrap();
+            let reader = Box::new(Misheard { reader: connection.reader, from, lie: self.lie.clone() });
+            Ok(Connection { reader, ..connection })
+        })
+    }
+}
+
+struct Misheard {
+    reader: Box<dyn Reader>,
+    from: OperatorId,
+    lie: Lie,
+}
+
+impl Reader for Misheard {
+    fn poll_read(&mut self, context: &mut Context, frame_bytes_max: usize) -> Poll<io::Result<Bytes>> {
+        loop {
+            let frame = ready!(self.reader.poll_read(context, frame_bytes_max))?;
+            if let Some(reply) = (self.lie)(self.from, codec::decode(&frame).unwrap()) {
+                return Poll::Ready(Ok(codec::encode(&reply)));
+            }
+        }
+    }
+}

@@ -1,0 +1,249 @@
+//! A bidder that crashes, loses its disk and is lied to, against real operators in the simulator.
+#![allow(clippy::unwrap_used)]
+
+mod exchange;
+
+use bulkhead_client::{Client, Config, Error, Fate, Focus, Order};
+use bulkhead_primitives::{OperatorId, Outcome, SecretKey, Signed, codec};
+use bulkhead_protocol::{
+    bidder::Reply,
+    incarnation::{Incarnation, Scope},
+    receipt::Basis,
+    sheet::Refusal,
+};
+use bulkhead_simulator::Simulation;
+use exchange::*;
+use serde_json::{Value as Json, json};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+const A_WHILE: Duration = Duration::from_secs(20);
+
+fn test<F: Future<Output = ()>>(body: impl FnOnce(Exchange) -> F) {
+    Simulation::new(1).time_limit(Duration::from_secs(600)).run(|world| async { body(Exchange::open(world).await).await });
+}
+
+/// What the only carrier learns when it wins: it is paid the reserve.
+fn won(price: u32) -> Json {
+    json!([{"winner": "carrier-0"}, {"price": price, "transit": 1}])
+}
+
+async fn set_reserves(exchange: &Exchange, reserve: u32) {
+    let shipper = exchange.client(SHIPPER).await;
+    for auction in 0..AUCTIONS as u32 {
+        assert_eq!(send(&shipper, terms(auction, reserve)).await, Fate::Saved);
+    }
+}
+
+fn deaf_to_receipts() -> Lie {
+    Arc::new(|_, reply| (!matches!(reply, Reply::Receipt(_))).then_some(reply))
+}
+
+#[test]
+fn amending_and_withdrawing_work_with_two_operators_dead() {
+    test(|exchange| async move {
+        (0..3).for_each(|port| [1, 4].into_iter().for_each(|operator| exchange.node(operator, port).crash()));
+        set_reserves(&exchange, 500).await;
+        let carrier = exchange.client(CARRIER).await;
+        for order in [offer(0, 900), offer(0, 400), offer(1, 400), Order { value: None, ..offer(1, 0) }] {
+            assert_eq!(send(&carrier, order).await, Fate::Saved);
+        }
+        assert_eq!(exchange.results(&carrier).await, [(0, won(500)), (1, json!([{"winner": null}, null]))]);
+    });
+}
+
+#[test]
+fn a_bidder_that_crashes_sends_the_same_sheet_again() {
+    test(|exchange| async move {
+        set_reserves(&exchange, 500).await;
+        let order = Order { version: Some(1), ..offer(0, 400) };
+        let before = exchange.client_hearing(CARRIER, deaf_to_receipts()).await;
+        let first = before.submit(WINDOW, vec![order.clone()]).await.unwrap().remove(0).sheet;
+        exchange.world.sleep(A_WHILE).await;
+        exchange.machine(CARRIER).crash();
+        drop(before);
+
+        let after = exchange.client(CARRIER).await;
+        let again = after.submit(WINDOW, vec![order]).await.unwrap().remove(0);
+        assert_eq!((again.sheet, again.verdict().await.unwrap().fate), (first, Fate::Saved));
+        assert_eq!(exchange.results(&after).await, [(0, won(500))]);
+    });
+}
+
+#[test]
+fn nothing_is_sent_that_is_not_on_disk() {
+    test(|exchange| async move {
+        let carrier = exchange.client(CARRIER).await;
+        carrier.get_ready(0, &[0]).await;
+        carrier.flush().await.unwrap();
+        exchange.machine(CARRIER).set_disk_full(true);
+        let ticket = carrier.submit(WINDOW, vec![offer(0, 400)]).await.unwrap().remove(0);
+        assert!(matches!(ticket.verdict().await, Err(Error::Stopped)));
+        exchange.world.sleep(A_WHILE).await;
+        assert_eq!(exchange.results(&carrier).await, []);
+    });
+}
+
+#[test]
+fn after_a_lost_disk_an_amendment_replaces_the_forgotten_bid() {
+    test(|exchange| async move {
+        set_reserves(&exchange, 500).await;
+        let before = exchange.client(CARRIER).await;
+        assert_eq!(send(&before, Order { version: Some(1 << 60), ..offer(0, 900) }).await, Fate::Saved);
+        exchange.machine(CARRIER).wipe();
+        drop(before);
+
+        let after = exchange.client(CARRIER).await;
+        assert_eq!(send(&after, offer(0, 400)).await, Fate::Saved);
+        assert_eq!(exchange.results(&after).await, [(0, won(500))]);
+    });
+}
+
+#[test]
+fn a_hidden_sheet_does_not_make_an_equivocator_of_a_bidder_that_lost_its_disk() {
+    test(|exchange| async move {
+        set_reserves(&exchange, 500).await;
+        for _ in 0..2 {
+            let hide: Lie = Arc::new(|_, reply| match reply {
+                Reply::MySheets { shard, .. } => Some(Reply::MySheets { shard, sheets: Vec::new() }),
+                reply => Some(reply),
+            });
+            let carrier = exchange.client_hearing(CARRIER, hide).await;
+            assert_eq!(send(&carrier, offer(0, 400)).await, Fate::Saved);
+            exchange.machine(CARRIER).wipe();
+        }
+        assert_eq!(exchange.results(&exchange.client(CARRIER).await).await, [(0, won(500))]);
+    });
+}
+
+#[test]
+fn two_operators_that_lie_about_everything_and_answer_first_change_nothing() {
+    test(|exchange| async move {
+        set_reserves(&exchange, 500).await;
+        let (world, heard) = (exchange.world.clone(), parking_lot::Mutex::new(std::collections::BTreeMap::new()));
+        let lie: Lie = Arc::new(move |operator, mut reply| {
+            if operator.0 >= 2 {
+                // The honest ones' first answers of each kind are lost, so the liars are always ahead.
+                let first = *heard.lock().entry(codec::encode(&reply)[0]).or_insert(world.now());
+                return (world.now() > first + Duration::from_millis(200)).then_some(reply);
+            }
+            match &mut reply {
+                Reply::Welcome(welcome) => welcome.party = SHIPPER,
+                Reply::Auctions { epoch, auctions, .. } => {
+                    *epoch += 1;
+                    auctions.iter_mut().for_each(|(_, parameters)| parameters[1] = 60_000);
+                }
+                Reply::PadKeys { keys, .. } => *keys = [&keys[..keys.len() - 1], &[0]].concat().into(),
+                Reply::Receipt(receipt) => {
+                    let sheets = receipt.sheets.iter().map(|(_, id)| *id).collect();
+                    return Some(Reply::Refused { sheets, reason: Refusal::Late });
+                }
+                Reply::Results(excerpt) if operator.0 == 0 => excerpt.results.clear(),
+                Reply::Results(excerpt) => excerpt.results[0].outcome = Outcome::Abort { guilty: CARRIER },
+                _ => {}
+            }
+            Some(reply)
+        });
+        let carrier = exchange.client_hearing(CARRIER, lie).await;
+        let with_fuel = Some(json!({"linehaul": 300, "fuel": 1, "transit": 1}));
+        assert_eq!(send(&carrier, Order { value: with_fuel, ..offer(2, 0) }).await, Fate::Saved);
+        assert_eq!(exchange.results(&carrier).await, [(2, won(500))]);
+    });
+}
+
+#[test]
+fn a_forged_receipt_and_a_superseded_one_do_not_count() {
+    test(|exchange| async move {
+        let (carrier, renewed) = (exchange.client(CARRIER).await, Arc::new(AtomicBool::new(false)));
+        let (roster, is_renewed) = (carrier.roster().clone(), renewed.clone());
+        exchange.machine(CARRIER).crash();
+        drop(carrier);
+        // Operators 0 to 4 promise, but all know that operator 0 has restarted since. 5 and 6 cannot sign.
+        let lie: Lie = Arc::new(move |operator, mut reply| {
+            let Reply::Receipt(receipt) = &mut reply else { return Some(reply) };
+            let (mut promise, restarted) = (receipt.promise.statement.clone(), OperatorId(0));
+            let restart = Incarnation { scope: Scope::of(promise.shard), life: 1, nonce: [0; 16] };
+            let seen = vec![Signed::new(restart, &roster, restarted, &operator_key(restarted))];
+            promise.basis = match operator == restarted {
+                true => Basis::Book { life: is_renewed.load(Relaxed).into(), seen: Vec::new() },
+                false => Basis::Book { life: 0, seen },
+            };
+            let key = if operator.0 < 5 { operator_key(operator) } else { SecretKey::from_seed(&[77; 32]) };
+            receipt.promise = Signed::new(promise, &roster, operator, &key);
+            Some(reply)
+        });
+        let carrier = exchange.client_hearing(CARRIER, lie).await;
+        let ticket = carrier.submit(WINDOW, vec![offer(0, 400)]).await.unwrap().remove(0);
+        exchange.world.sleep(A_WHILE).await;
+        let progress = carrier.sheets(0).await.unwrap().remove(0);
+        assert_eq!((progress.receipts, progress.fate), (4, None));
+        renewed.store(true, Relaxed);
+        assert_eq!(ticket.verdict().await.unwrap().fate, Fate::Saved);
+    });
+}
+
+#[test]
+fn a_bidder_moves_to_another_gateway_when_one_falls_silent() {
+    test(|exchange| async move {
+        let carrier = exchange.client(CARRIER).await;
+        exchange.world.sleep(Duration::from_secs(1)).await;
+        for port in [1, 2] {
+            let gateways: Vec<_> = (0..7).map(|operator| exchange.node(operator, port)).collect();
+            let cut = |change: fn(&_, &_, &_)| gateways.iter().for_each(|it| change(&exchange.world, it, &exchange.machine(CARRIER)));
+            cut(bulkhead_simulator::World::cut);
+            assert_eq!(send(&carrier, offer(0, 400)).await, Fate::Saved);
+            cut(bulkhead_simulator::World::mend);
+        }
+    });
+}
+
+#[test]
+fn a_late_sheet_is_told_so_and_one_in_the_agreed_set_gets_its_receipts() {
+    test(|exchange| async move {
+        let before = exchange.client_hearing(CARRIER, deaf_to_receipts()).await;
+        before.submit(WINDOW, vec![offer(0, 400)]).await.unwrap();
+        exchange.world.sleep(Duration::from_secs(1)).await;
+        assert_eq!(exchange.results(&before).await.len(), 1);
+        exchange.machine(CARRIER).crash();
+        drop(before);
+
+        let after = exchange.client(CARRIER).await;
+        assert_eq!(send(&after, offer(1, 400)).await, Fate::Refused(Refusal::Late));
+        exchange.world.sleep(A_WHILE).await;
+        let saved = after.sheets(0).await.unwrap().into_iter().filter(|it| it.fate == Some(Fate::Saved));
+        assert_eq!(saved.map(|it| it.sheet.sheet.header.bids[0].auction).collect::<Vec<_>>(), [0]);
+    });
+}
+
+#[test]
+fn a_restart_goes_on_from_the_last_window_that_was_read() {
+    test(|exchange| async move {
+        let before = exchange.client(CARRIER).await;
+        exchange.admin.close(WINDOW).await;
+        let published = before.results(WINDOW, &Focus::EVERYTHING).await.unwrap();
+        assert_eq!(published.results.len(), AUCTIONS);
+        before.mark_read(&published.head.statement).await.unwrap();
+        exchange.machine(CARRIER).crash();
+        drop(before);
+        assert_eq!(exchange.client(CARRIER).await.first_unread(), Some(WINDOW.next(1)));
+    });
+}
+
+#[test]
+fn a_stranger_and_a_bad_order_get_their_reasons() {
+    test(|exchange| async move {
+        let stranger = Config { key: SecretKey::from_seed(&[55; 32]), ..exchange.config(CARRIER) };
+        assert!(matches!(Client::start(exchange.world.host(), stranger).await, Err(Error::Unknown)));
+
+        let carrier = exchange.client(CARRIER).await;
+        let orders = vec![offer(0, 1), terms(0, 1), offer(9, 1), Order { value: Some(json!(1)), ..offer(1, 0) }];
+        let Err(Error::Orders(complaints)) = carrier.submit(WINDOW, orders).await else { panic!("it was sent") };
+        assert_eq!(complaints.iter().map(|(place, _)| *place).collect::<Vec<_>>(), [1, 2, 3]);
+        assert!(carrier.sheets(0).await.unwrap().is_empty());
+    });
+}
