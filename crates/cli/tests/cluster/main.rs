@@ -1,0 +1,93 @@
+//! The commands, on clusters of real processes.
+#![allow(clippy::unwrap_used)]
+
+mod audit;
+mod lasting;
+mod processes;
+mod run;
+
+use std::{
+    ffi::OsStr,
+    io::{BufRead, BufReader},
+    path::{Path, PathBuf},
+    process::{Child, Command, Output, Stdio},
+    sync::{Condvar, Mutex},
+};
+
+fn example(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../examples/{name}.bh"))
+}
+
+/// `bulkhead` with these words, in which each `{}` stands for the next of `paths`.
+fn bulkhead(words: &str, paths: &[&dyn AsRef<OsStr>]) -> Command {
+    let (mut command, mut paths) = (Command::new(env!("CARGO_BIN_EXE_bulkhead")), paths.iter());
+    for word in words.split(' ') {
+        command.arg(if word == "{}" { paths.next().unwrap().as_ref() } else { word.as_ref() });
+    }
+    command
+}
+
+trait Expect {
+    /// Gives standard output.
+    fn succeeds(&mut self) -> String;
+    /// Gives standard error.
+    fn fails(&mut self) -> String;
+}
+
+impl Expect for Command {
+    fn succeeds(&mut self) -> String {
+        success(self.output().unwrap())
+    }
+
+    fn fails(&mut self) -> String {
+        let output = self.output().unwrap();
+        assert_eq!(output.status.code(), Some(1), "{self:?}: {output:?}");
+        String::from_utf8(output.stderr).unwrap()
+    }
+}
+
+fn success(output: Output) -> String {
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap()
+}
+
+/// A process that does not outlive its test.
+struct Running(Child);
+
+impl Running {
+    /// Runs `bulkhead up`, and waits until it says that it is.
+    fn up(mut command: Command) -> Self {
+        let mut up = Self(command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap());
+        let mut line = String::new();
+        BufReader::new(up.0.stdout.take().unwrap()).read_line(&mut line).unwrap();
+        assert!(line.starts_with("The cluster is up"), "{line}");
+        up
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        self.0.kill().ok();
+        self.0.wait().ok();
+    }
+}
+
+/// A cluster is fourteen processes or more, so only a few run at once.
+struct Turn;
+
+static CLUSTERS: (Mutex<usize>, Condvar) = (Mutex::new(0), Condvar::new());
+
+impl Turn {
+    fn take() -> Self {
+        let most = std::thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(4));
+        *CLUSTERS.1.wait_while(CLUSTERS.0.lock().unwrap(), |running| *running >= most).unwrap() += 1;
+        Self
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        *CLUSTERS.0.lock().unwrap() -= 1;
+        CLUSTERS.1.notify_one();
+    }
+}

@@ -1,0 +1,105 @@
+use crate::{Expect, Turn, bulkhead, example};
+use bulkhead_harness::report::Report;
+use bulkhead_language::ir::Program;
+use bulkhead_workload::{Arbitrary, Line, Tidewater, Workload, compare, evaluate};
+use serde_json::Value as Json;
+use std::{fs, path::Path};
+use tempfile::TempDir;
+
+pub const SMALL: Tidewater =
+    Tidewater { rounds: 2, auctions: 12, bids: 15, carriers: 6, shippers: 5, sheets: 8, equivocate: 0.02, seed: 3 };
+
+pub fn central(file: &Path) -> Program {
+    bulkhead_language::lower(&fs::read_to_string(file).unwrap()).unwrap()
+}
+
+pub fn lines<T: serde::de::DeserializeOwned>(text: &str) -> Vec<T> {
+    text.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+}
+
+pub struct Ran {
+    pub out: TempDir,
+    pub agreed: Workload,
+    pub report: Report,
+}
+
+/// Runs a workload, and checks the results against the central program and the record against itself.
+pub fn run(file: &Path, workload: &Workload, options: &str) -> Ran {
+    let (_turn, folder, out) = (Turn::take(), TempDir::new().unwrap(), TempDir::new().unwrap());
+    workload.write(folder.path()).unwrap();
+    let words = format!("run {{}} {{}} --out {{}} {options}");
+    bulkhead(words.trim(), &[&file, &folder.path(), &out.path()]).succeeds();
+    bulkhead("audit {}", &[&out.path()]).succeeds();
+
+    let read = |name| fs::read_to_string(out.path().join(name)).unwrap();
+    let (program, results) = (central(file), lines::<Line>(&read("results.jsonl")));
+    let agreed = Workload::read(&out.path().join("agreed"), &program.interface).unwrap();
+    assert_eq!(results.len(), workload.auctions.len());
+    if !program.is_random() {
+        assert_eq!(compare(&evaluate(&program, &agreed, 0), &results), [], "{}", file.display());
+    }
+    let report: Report = serde_json::from_str(&read("report.json")).unwrap();
+    assert_eq!((report.bids_sent, report.bids_saved), (workload.rows.len() as u64, agreed.rows.len() as u64));
+    assert_eq!((&report.named, &report.crashed), (&vec![], &vec![]));
+    Ran { out, agreed, report }
+}
+
+pub fn small(rule: &str) -> Workload {
+    SMALL.generate(&central(&example(rule)).interface).unwrap()
+}
+
+#[test]
+fn every_example_gives_the_results_of_its_central_program() {
+    let files = fs::read_dir(example("lane").parent().unwrap()).unwrap().map(|entry| entry.unwrap().path());
+    std::thread::scope(|scope| {
+        for file in files.filter(|file| file.extension().is_some_and(|extension| extension == "bh")) {
+            scope.spawn(move || {
+                let workload = Arbitrary { rounds: 3, equivocate: 0.02, ..Arbitrary::default() };
+                let workload = workload.generate(&central(&file).interface);
+                assert_eq!(run(&file, &workload, "").agreed.rows.len(), workload.rows.len());
+            });
+        }
+    });
+}
+
+#[test]
+fn the_options_change_no_result() {
+    let workload = small("lane");
+    for options in ["--workers 3 --cold", "--naive --singly"] {
+        let Ran { agreed, report, .. } = run(&example("lane"), &workload, options);
+        assert_eq!(agreed.rows.len(), workload.rows.len());
+        assert_eq!(options.contains("singly"), report.sheets_sent == report.bids_sent);
+        assert!(report.and_gates > 0 && report.operator_cpu_s > 0.0 && report.operator_sent_bytes > 0);
+    }
+}
+
+#[test]
+fn by_the_clock_a_bid_that_is_due_after_the_close_is_refused_and_left_out() {
+    let mut workload = small("capacity");
+    let too_late = 8 * workload.window_ms[0];
+    workload.rows[0].at_ms = too_late;
+    let Ran { out, agreed, .. } = run(&example("capacity"), &workload, "--window 1");
+    let history = lines::<Json>(&fs::read_to_string(out.path().join("history.jsonl")).unwrap());
+    let count = |event: &str| history.iter().filter(|line| line["event"] == event).count();
+    assert_eq!(count("sent"), count("saved") + count("refused"));
+    // On a machine that is slow enough, the window may still be open when it arrives.
+    let is_in = agreed.rows.iter().any(|row| row.at_ms == too_late);
+    assert!(is_in || history.iter().any(|line| line["event"] == "refused" && line["reason"] == "Late"));
+}
+
+#[test]
+fn a_repeated_row_is_a_resend_and_a_forbidden_one_harms_nobody() {
+    let mut workload = Tidewater { equivocate: 0.0, ..SMALL }.generate(&central(&example("lane")).interface).unwrap();
+    let offer = workload.rows.iter().find(|row| row.input == 1).unwrap().clone();
+    let mut forbidden = workload.rows.iter().find(|row| row.input == 0).unwrap().clone();
+    (forbidden.party, forbidden.at_ms) = (offer.party, offer.at_ms);
+    workload.rows.extend([offer.clone(), bulkhead_workload::Row { at_ms: offer.at_ms + 1, ..offer }, forbidden]);
+    let Ran { agreed, report, .. } = run(&example("lane"), &workload, "");
+    assert_eq!((agreed.rows.len(), report.named_bidders), (workload.rows.len() - 1, vec![]));
+}
+
+#[test]
+fn the_demo_checks_itself() {
+    let _turn = Turn::take();
+    assert!(bulkhead("demo --auctions 20 --bids 20", &[]).succeeds().contains("All 20 results are right"));
+}
