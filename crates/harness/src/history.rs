@@ -52,6 +52,7 @@ impl History {
         let thread = thread::spawn(move || {
             while stopped.recv_timeout(WRITE_EVERY) == Err(mpsc::RecvTimeoutError::Timeout) {
                 history.drain(&engine, &mut file)?;
+                file.flush()?;
             }
             history.drain(&engine, &mut file)?;
             Ok(file.flush()?)

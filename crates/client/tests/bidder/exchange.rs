@@ -66,8 +66,8 @@ impl Exchange {
     pub async fn open(world: World) -> Self {
         let contact = |operator: OperatorId| Contact {
             key: operator_key(operator).public().clone(),
-            control: format!("{operator}:0"),
-            gateways: (1..=WORKERS).map(|port| format!("{operator}:{port}")).collect(),
+            control: format!("{operator}:100"),
+            gateways: (1..=WORKERS).map(|number| format!("{operator}:10{number}")).collect(),
         };
         let cluster = Cluster { operators: Committee::Seven.operators().map(contact).collect() };
         let admin_key = SecretKey::from_seed(&[99; 32]);
@@ -86,9 +86,9 @@ impl Exchange {
         Self { world, admin, engine }
     }
 
-    /// Port 0 is the control node, and the rest are workers.
-    pub fn node(&self, operator: u8, port: usize) -> Machine {
-        self.world.machine(&format!("operator-{operator}:{port}"))
+    /// Number 0 is the control node, and the rest are workers.
+    pub fn node(&self, operator: u8, number: usize) -> Machine {
+        self.world.machine(&format!("operator-{operator}:10{number}"))
     }
 
     pub fn machine(&self, party: Party) -> Machine {

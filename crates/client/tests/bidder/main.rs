@@ -47,7 +47,7 @@ fn deaf_to_receipts() -> Lie {
 #[test]
 fn amending_and_withdrawing_work_with_two_operators_dead() {
     test(|exchange| async move {
-        (0..3).for_each(|port| [1, 4].into_iter().for_each(|operator| exchange.node(operator, port).crash()));
+        (0..3).for_each(|number| [1, 4].into_iter().for_each(|operator| exchange.node(operator, number).crash()));
         set_reserves(&exchange, 500).await;
         let carrier = exchange.client(CARRIER).await;
         for order in [offer(0, 900), offer(0, 400), offer(1, 400), Order { value: None, ..offer(1, 0) }] {
@@ -192,8 +192,8 @@ fn a_bidder_moves_to_another_gateway_when_one_falls_silent() {
     test(|exchange| async move {
         let carrier = exchange.client(CARRIER).await;
         exchange.world.sleep(Duration::from_secs(1)).await;
-        for port in [1, 2] {
-            let gateways: Vec<_> = (0..7).map(|operator| exchange.node(operator, port)).collect();
+        for number in [1, 2] {
+            let gateways: Vec<_> = (0..7).map(|operator| exchange.node(operator, number)).collect();
             let cut = |change: fn(&_, &_, &_)| gateways.iter().for_each(|it| change(&exchange.world, it, &exchange.machine(CARRIER)));
             cut(bulkhead_simulator::World::cut);
             assert_eq!(send(&carrier, offer(0, 400)).await, Fate::Saved);
