@@ -225,11 +225,13 @@ impl Opener {
                     let mut bytes = ciphertext.clone();
                     let pad_keys = self.pad_keys.as_ref().ok_or(Error::Expired(self.window))?;
                     pad_keys.open_output(self.window, *auction, &mut bytes);
-                    self.client.engine().finish(&seat, &bytes).map_err(|error| Error::Program(error.to_string()))
+                    self.client
+                        .engine()
+                        .finish(&seat, &bytes)
+                        .map_err(|error| Error::Program(error.to_string()))
                 };
                 let mine = private.iter().find(|(recipient, _)| *recipient == seat.party);
-                let private =
-                    mine.map(decrypt).transpose()?;
+                let private = mine.map(decrypt).transpose()?;
                 Ending::Result { public: public.clone(), private }
             }
         };

@@ -52,6 +52,7 @@ subcommands! {
     Check => check,
     Explain => explain,
     Compile => compile,
+    Eval => eval,
 
     // For trying a rule on one machine.
     Demo => demo,

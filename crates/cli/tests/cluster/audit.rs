@@ -1,20 +1,10 @@
 use crate::{
-    Expect, bulkhead, example,
+    Expect, bulkhead, example, files_in,
     run::{SMALL, central, run},
 };
 use bulkhead_harness::record::PublicRecord;
 use bulkhead_workload::Tidewater;
-use std::{
-    fs,
-    path::{Path, PathBuf},
-};
-
-fn files_in(path: &Path) -> Vec<PathBuf> {
-    match fs::read_dir(path) {
-        Ok(entries) => entries.flat_map(|entry| files_in(&entry.unwrap().path())).collect(),
-        Err(_) => vec![path.into()],
-    }
-}
+use std::fs;
 
 /// Ways to damage a file. Hex digits become other hex digits, so that the damage gets past the parser.
 fn damaged(original: &[u8]) -> Vec<Vec<u8>> {

@@ -39,12 +39,15 @@ fn a_bid_saved_before_the_whole_cluster_restarts_still_wins() {
     let (auctions, cluster) = (dir.join("auctions.csv"), dir.join("cluster.toml"));
     fs::write(&auctions, "shipper,miles\nshipper-0,10\n").unwrap();
     let up = || Running::up(bulkhead("up {} {} --auctions {}", &[&dir, &lane, &auctions]));
-    let as_party = |party: &str, words: &str| bulkhead(&format!("bidder {{}} {words}"), &[&dir.join("bidders").join(party)]);
+    let as_party = |party: &str, words: &str| {
+        bulkhead(&format!("bidder {{}} {words}"), &[&dir.join("bidders").join(party)])
+    };
     let offer = |linehaul| format!(r#"bid offers 0 {{"linehaul":{linehaul},"fuel":1,"transit":5}}"#);
 
     let first = up();
     as_party("shipper-0", r#"bid terms 0 {"reserve":900,"max_transit":9}"#).succeeds();
-    for (party, linehaul) in [("carrier-0", 800), ("carrier-0", 300), ("carrier-1", 400), ("carrier-2", 100)] {
+    for (party, linehaul) in [("carrier-0", 800), ("carrier-0", 300), ("carrier-1", 400), ("carrier-2", 100)]
+    {
         assert!(as_party(party, &offer(linehaul)).succeeds().contains("saved"));
     }
     as_party("carrier-2", "withdraw offers 0").succeeds();
@@ -59,7 +62,8 @@ fn a_bid_saved_before_the_whole_cluster_restarts_still_wins() {
     assert!(as_party("carrier-1", &format!("--round 0 {}", offer(1))).fails().contains("closed"));
 
     bulkhead("admin --cluster {} revoke lane carrier-1", &[&cluster]).succeeds();
-    let admit = "admin --cluster {} admit lane carrier-0=".to_owned() + bulkhead("keygen --out {}", &[&dir.join("k")]).succeeds().trim();
+    let admit = "admin --cluster {} admit lane carrier-0=".to_owned()
+        + bulkhead("keygen --out {}", &[&dir.join("k")]).succeeds().trim();
     assert!(bulkhead(&admit, &[&cluster]).fails().contains("admitted already"));
 }
 
@@ -81,7 +85,8 @@ fn a_running_cluster_takes_a_workload_and_a_load_in_slices() {
         let words = format!("load {{}} --cluster {{}} --name load --slice {slice}/2 --out {{}} {sizes}");
         bulkhead(&words, &[&lane, &cluster, &reports[slice]])
     }));
-    let merged: Report = serde_json::from_str(&bulkhead("merge {} {}", &[&reports[0], &reports[1]]).succeeds()).unwrap();
+    let merged: Report =
+        serde_json::from_str(&bulkhead("merge {} {}", &[&reports[0], &reports[1]]).succeeds()).unwrap();
     assert_eq!(merged.auctions, 18);
     assert!(bulkhead("merge {}", &[&reports[0]]).fails().contains("slice 1 is missing"));
 }
@@ -93,7 +98,8 @@ fn uploads(workload: &Workload, home: impl Fn(Party) -> std::path::PathBuf) -> V
         let Some(Json::Object(fields)) = workload.json(row) else { unreachable!("none is withdrawn") };
         let header = || format!("auction,slot,{}\n", fields.keys().cloned().collect::<Vec<_>>().join(","));
         let cells = fields.values().map(Json::to_string).collect::<Vec<_>>().join(",");
-        *files.entry((row.party, row.input)).or_insert_with(header) += &format!("{},{},{cells}\n", row.auction, row.slot);
+        *files.entry((row.party, row.input)).or_insert_with(header) +=
+            &format!("{},{},{cells}\n", row.auction, row.slot);
     }
     let upload = |((party, input), text): ((Party, usize), String)| {
         let (file, input) = (home(party).join("bids.csv"), &workload.interface.inputs[input].name);
@@ -108,22 +114,31 @@ fn six_hundred_and_forty_bidders_each_in_a_process_of_its_own() {
     let (_turn, dir, lane) = (Turn::take(), TempDir::new().unwrap(), example("lane"));
     let (dir, program): (&Path, _) = (dir.path(), central(&lane));
     let (cluster, interface) = (dir.join("cluster.toml"), &program.interface);
-    let mut workload = Tidewater { auctions: 600, bids: 10, ..Tidewater::default() }.generate(interface).unwrap();
+    let mut workload =
+        Tidewater { auctions: 600, bids: 10, ..Tidewater::default() }.generate(interface).unwrap();
     workload.rows.retain(|row| row.version == 1);
     // Every shipper gets an auction, so that all 640 have something to send.
     let shipper = |number| Party { number, role: interface.role_named("shipper").unwrap() };
-    workload.auctions.iter_mut().for_each(|listing| listing.parameters[0] = shipper(listing.auction).to_word());
+    workload
+        .auctions
+        .iter_mut()
+        .for_each(|listing| listing.parameters[0] = shipper(listing.auction).to_word());
     workload.rows.iter_mut().filter(|row| row.input == 0).for_each(|row| row.party = shipper(row.auction));
     workload.write(&dir.join("workload")).unwrap();
 
     let _up = Running::up(bulkhead("up {}", &[&dir]));
-    let admin = |words: &str, path: &Path| bulkhead(&format!("admin --cluster {{}} {words}"), &[&cluster, &path]);
+    let admin =
+        |words: &str, path: &Path| bulkhead(&format!("admin --cluster {{}} {words}"), &[&cluster, &path]);
     admin("deploy {}", &lane).succeeds();
     admin("list lane {}", &dir.join("workload/auctions.csv")).succeeds();
-    let (parties, home) = (workload.parties().collect::<Vec<_>>(), |party| dir.join(interface.party_name(party)));
-    let init = |party: &Party| bulkhead("bidder {} init --cluster {} --deployment lane", &[&home(*party), &cluster]);
+    let (parties, home) =
+        (workload.parties().collect::<Vec<_>>(), |party| dir.join(interface.party_name(party)));
+    let init =
+        |party: &Party| bulkhead("bidder {} init --cluster {} --deployment lane", &[&home(*party), &cluster]);
     let keys = parties.iter().zip(together(parties.iter().map(init)));
-    admin("admit lane", dir).args(keys.map(|(party, key)| format!("{}={key}", interface.party_name(*party)))).succeeds();
+    admin("admit lane", dir)
+        .args(keys.map(|(party, key)| format!("{}={key}", interface.party_name(*party))))
+        .succeeds();
 
     together(uploads(&workload, home));
     admin("close lane", dir).succeeds();
@@ -132,7 +147,8 @@ fn six_hundred_and_forty_bidders_each_in_a_process_of_its_own() {
     for (party, printed) in parties.iter().zip(together(parties.iter().map(follow))) {
         let name = interface.party_name(*party);
         for got in lines::<Line>(&printed) {
-            let (right, own) = (&expected[got.auction as usize], |line: &Line| line.private().unwrap().get(&name).cloned());
+            let (right, own) =
+                (&expected[got.auction as usize], |line: &Line| line.private().unwrap().get(&name).cloned());
             assert_eq!((got.public(), own(&got)), (right.public(), own(right)), "{name}");
             private_outputs += got.private().unwrap().len();
         }

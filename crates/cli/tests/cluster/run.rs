@@ -1,4 +1,4 @@
-use crate::{Expect, Turn, bulkhead, example};
+use crate::{Expect, Turn, bulkhead, example, files_in};
 use bulkhead_harness::report::Report;
 use bulkhead_language::ir::Program;
 use bulkhead_workload::{Arbitrary, Line, Tidewater, Workload, compare, evaluate};
@@ -6,8 +6,16 @@ use serde_json::Value as Json;
 use std::{fs, path::Path};
 use tempfile::TempDir;
 
-pub const SMALL: Tidewater =
-    Tidewater { rounds: 2, auctions: 12, bids: 15, carriers: 6, shippers: 5, sheets: 8, equivocate: 0.02, seed: 3 };
+pub const SMALL: Tidewater = Tidewater {
+    rounds: 2,
+    auctions: 12,
+    bids: 15,
+    carriers: 6,
+    shippers: 5,
+    sheets: 8,
+    equivocate: 0.02,
+    seed: 3,
+};
 
 pub fn central(file: &Path) -> Program {
     bulkhead_language::lower(&fs::read_to_string(file).unwrap()).unwrap()
@@ -50,7 +58,7 @@ pub fn small(rule: &str) -> Workload {
 
 #[test]
 fn every_example_gives_the_results_of_its_central_program() {
-    let files = fs::read_dir(example("lane").parent().unwrap()).unwrap().map(|entry| entry.unwrap().path());
+    let files = files_in(example("lane").parent().unwrap()).into_iter();
     std::thread::scope(|scope| {
         for file in files.filter(|file| file.extension().is_some_and(|extension| extension == "bh")) {
             scope.spawn(move || {
@@ -89,11 +97,16 @@ fn by_the_clock_a_bid_that_is_due_after_the_close_is_refused_and_left_out() {
 
 #[test]
 fn a_repeated_row_is_a_resend_and_a_forbidden_one_harms_nobody() {
-    let mut workload = Tidewater { equivocate: 0.0, ..SMALL }.generate(&central(&example("lane")).interface).unwrap();
+    let mut workload =
+        Tidewater { equivocate: 0.0, ..SMALL }.generate(&central(&example("lane")).interface).unwrap();
     let offer = workload.rows.iter().find(|row| row.input == 1).unwrap().clone();
     let mut forbidden = workload.rows.iter().find(|row| row.input == 0).unwrap().clone();
     (forbidden.party, forbidden.at_ms) = (offer.party, offer.at_ms);
-    workload.rows.extend([offer.clone(), bulkhead_workload::Row { at_ms: offer.at_ms + 1, ..offer }, forbidden]);
+    workload.rows.extend([
+        offer.clone(),
+        bulkhead_workload::Row { at_ms: offer.at_ms + 1, ..offer },
+        forbidden,
+    ]);
     let Ran { agreed, report, .. } = run(&example("lane"), &workload, "");
     assert_eq!((agreed.rows.len(), report.named_bidders), (workload.rows.len() - 1, vec![]));
 }

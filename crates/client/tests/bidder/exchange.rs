@@ -81,7 +81,10 @@ impl Exchange {
         let program = bulkhead_deployment::describe("lane", LANE, &engine, 1, Shape::SMALL).into();
         let bidder = |party| Bidder { party, key: party_key(party).public().clone(), quota_bytes: 1 << 20 };
         admin.change(Change::Deploy { program, schedule: Schedule::BY_HAND }).await.unwrap();
-        admin.change(Change::Admit { deployment: 0, bidders: [CARRIER, SHIPPER].map(bidder).into() }).await.unwrap();
+        admin
+            .change(Change::Admit { deployment: 0, bidders: [CARRIER, SHIPPER].map(bidder).into() })
+            .await
+            .unwrap();
         admin.list(0, 0, 0, vec![vec![SHIPPER.to_word(), 100]; AUCTIONS]).await.unwrap();
         Self { world, admin, engine }
     }
@@ -148,7 +151,12 @@ impl Network for Lying {
         self.network.listen(address, key)
     }
 
-    fn connect<'a>(&'a self, address: &'a str, key: &'a SecretKey, peer: &'a PublicKey) -> Attempt<'a, Connection> {
+    fn connect<'a>(
+        &'a self,
+        address: &'a str,
+        key: &'a SecretKey,
+        peer: &'a PublicKey,
+    ) -> Attempt<'a, Connection> {
         Box::pin(async move {
             let connection = self.network.connect(address, key, peer).await?;
             let from = Committee::Seven.operators().find(|it| operator_key(*it).public() == peer).unwrap();

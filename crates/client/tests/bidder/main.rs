@@ -25,7 +25,9 @@ use std::{
 const A_WHILE: Duration = Duration::from_secs(20);
 
 fn test<F: Future<Output = ()>>(body: impl FnOnce(Exchange) -> F) {
-    Simulation::new(1).time_limit(Duration::from_secs(600)).run(|world| async { body(Exchange::open(world).await).await });
+    Simulation::new(1)
+        .time_limit(Duration::from_secs(600))
+        .run(|world| async { body(Exchange::open(world).await).await });
 }
 
 /// What the only carrier learns when it wins: it is paid the reserve.
@@ -47,7 +49,9 @@ fn deaf_to_receipts() -> Lie {
 #[test]
 fn amending_and_withdrawing_work_with_two_operators_dead() {
     test(|exchange| async move {
-        (0..3).for_each(|number| [1, 4].into_iter().for_each(|operator| exchange.node(operator, number).crash()));
+        (0..3).for_each(|number| {
+            [1, 4].into_iter().for_each(|operator| exchange.node(operator, number).crash())
+        });
         set_reserves(&exchange, 500).await;
         let carrier = exchange.client(CARRIER).await;
         for order in [offer(0, 900), offer(0, 400), offer(1, 400), Order { value: None, ..offer(1, 0) }] {
@@ -125,7 +129,8 @@ fn a_hidden_sheet_does_not_make_an_equivocator_of_a_bidder_that_lost_its_disk() 
 fn two_operators_that_lie_about_everything_and_answer_first_change_nothing() {
     test(|exchange| async move {
         set_reserves(&exchange, 500).await;
-        let (world, heard) = (exchange.world.clone(), parking_lot::Mutex::new(std::collections::BTreeMap::new()));
+        let (world, heard) =
+            (exchange.world.clone(), parking_lot::Mutex::new(std::collections::BTreeMap::new()));
         let lie: Lie = Arc::new(move |operator, mut reply| {
             if operator.0 >= 2 {
                 // The honest ones' first answers of each kind are lost, so the liars are always ahead.
@@ -194,7 +199,9 @@ fn a_bidder_moves_to_another_gateway_when_one_falls_silent() {
         exchange.world.sleep(Duration::from_secs(1)).await;
         for number in [1, 2] {
             let gateways: Vec<_> = (0..7).map(|operator| exchange.node(operator, number)).collect();
-            let cut = |change: fn(&_, &_, &_)| gateways.iter().for_each(|it| change(&exchange.world, it, &exchange.machine(CARRIER)));
+            let cut = |change: fn(&_, &_, &_)| {
+                gateways.iter().for_each(|it| change(&exchange.world, it, &exchange.machine(CARRIER)))
+            };
             cut(bulkhead_simulator::World::cut);
             assert_eq!(send(&carrier, offer(0, 400)).await, Fate::Saved);
             cut(bulkhead_simulator::World::mend);
@@ -241,8 +248,11 @@ fn a_stranger_and_a_bad_order_get_their_reasons() {
         assert!(matches!(Client::start(exchange.world.host(), stranger).await, Err(Error::Unknown)));
 
         let carrier = exchange.client(CARRIER).await;
-        let orders = vec![offer(0, 1), terms(0, 1), offer(9, 1), Order { value: Some(json!(1)), ..offer(1, 0) }];
-        let Err(Error::Orders(complaints)) = carrier.submit(WINDOW, orders).await else { panic!("it was sent") };
+        let orders =
+            vec![offer(0, 1), terms(0, 1), offer(9, 1), Order { value: Some(json!(1)), ..offer(1, 0) }];
+        let Err(Error::Orders(complaints)) = carrier.submit(WINDOW, orders).await else {
+            panic!("it was sent")
+        };
         assert_eq!(complaints.iter().map(|(place, _)| *place).collect::<Vec<_>>(), [1, 2, 3]);
         assert!(carrier.sheets(0).await.unwrap().is_empty());
     });
