@@ -16,8 +16,8 @@ pub struct Circuit {
     pub(crate) now: u32,
     /// In order of creation. Those that nobody holds are dead, and never run.
     pub(crate) pending: Vec<Weak<Node>>,
-    /// Only ever looked up, so its order cannot matter.
-    pub(crate) known: FxHashMap<Key, Weak<Node>>,
+    /// Places in `pending` of the gates built since the last run. It is only looked up, so its order cannot matter.
+    pub(crate) known: FxHashMap<Key, usize>,
     /// ANDs built since everything was last evaluated, dead ones too.
     pub(crate) backlog: u64,
     pub(crate) tally: Tally,
@@ -179,15 +179,15 @@ impl Circuit {
         if !gate.operands().any(|node| node.shared) {
             return self.public(gate.compute(), lanes);
         }
-        let key = gate.key();
-        if let Some(node) = self.known.get(&key).and_then(Weak::upgrade) {
+        let place = self.known.entry(gate.key()).or_insert(self.pending.len());
+        if let Some(node) = self.pending.get(*place).and_then(Weak::upgrade) {
             return Wire::of(node);
         }
+        *place = self.pending.len();
         if let Gate::And(..) = gate {
             self.backlog += lanes as u64;
         }
         let node = self.node(lanes, true, gate.moment(self.now), OnceLock::new(), Some(gate));
-        self.known.insert(key, Arc::downgrade(&node));
         self.pending.push(Arc::downgrade(&node));
         Wire::of(node)
     }

@@ -98,28 +98,19 @@ impl Gate {
     pub fn compute(self) -> Vec<u64> {
         let lanes = self.lanes();
         let planes = if self.operands().any(|node| node.shared) { 3 } else { 1 };
-        let fresh = || Vec::with_capacity(planes * words(lanes) + 1);
         match self {
             Self::Xor(x, y) => xor(x, y),
             Self::And(..) => unreachable!("an AND of shares takes an exchange"),
             Self::Mask((x, flip), (mask, flip_mask)) => {
-                let mut bits = fresh();
+                let mut bits = Vec::with_capacity(x.bits().len());
                 for (index, plane) in x.planes().enumerate() {
                     kernels::mask(&mut bits, plane, fill(flip && index == 0), mask.bits(), fill(flip_mask));
                     kernels::trim(&mut bits, lanes);
                 }
                 bits
             }
-            Self::Take(x, route) => {
-                let mut bits = fresh();
-                x.planes().for_each(|plane| route.carry(&mut bits, plane));
-                bits
-            }
-            Self::Place(x, route) => {
-                let mut bits = fresh();
-                x.planes().for_each(|plane| kernels::expand(&mut bits, plane, route.selection()));
-                bits
-            }
+            Self::Take(x, route) => route.forwards(x.bits()),
+            Self::Place(x, route) => route.backwards(x.bits()),
             Self::Join(x, y) => (0..planes).flat_map(|plane| join(&x, &y, plane)).collect(),
         }
     }

@@ -4,6 +4,8 @@
 
 #![allow(unsafe_code)]
 
+use std::hint::select_unpredictable;
+
 /// Defines `$name`, which picks a twin at run time, and `$name::twin::<WIDE>`, which is the body.
 macro_rules! kernel {
     ($(#[$doc:meta])* fn $name:ident($($argument:ident: $type:ty),*) $body:block) => {
@@ -121,31 +123,69 @@ kernel! {
 }
 
 kernel! {
-    /// Packs the bits under `mask` side by side. `to` has one word more than they can fill.
+    /// Packs the bits under `mask` side by side, in each of one or three planes. `to` is zero.
     fn compress(to: &mut [u64], from: &[u64], mask: &[u64]) {
-        let (mut length, mut partial) = (0, 0);
-        for (&word, &mask) in from.iter().zip(mask) {
-            let (packed, used) = (extract::<WIDE>(word, mask), length % 64);
-            let (filled, count) = (partial | packed << used, mask.count_ones() as usize);
-            to[length / 64] = filled;
-            let spilled = packed >> 1 >> (63 - used);
-            partial = std::hint::select_unpredictable(used + count >= 64, spilled, filled);
-            length += count;
+        if from.len() == mask.len() {
+            compress_planes::<WIDE, 1>(to, from, mask)
+        } else {
+            compress_planes::<WIDE, 3>(to, from, mask)
         }
-        to[length / 64] = partial;
+    }
+}
+
+/// The planes go abreast, since most of the work is keeping count of where the next bits go.
+#[inline(always)]
+fn compress_planes<const WIDE: bool, const PLANES: usize>(to: &mut [u64], from: &[u64], mask: &[u64]) {
+    let (stride, mut length, mut partial) = (to.len() / PLANES, 0, [0; PLANES]);
+    let mut planes = to.chunks_exact_mut(stride);
+    let to: [_; PLANES] = std::array::from_fn(|_| &mut planes.next().unwrap_or_default()[..stride]);
+    let from: [_; PLANES] = std::array::from_fn(|plane| &from[plane * mask.len()..][..mask.len()]);
+    for (index, &mask) in mask.iter().enumerate() {
+        let (place, used, count) = (length / 64, length % 64, mask.count_ones() as usize);
+        if place >= stride {
+            return;
+        }
+        for plane in 0..PLANES {
+            // Rotated, the bits that do not fit in this word lie where they belong in the next.
+            let packed = extract::<WIDE>(from[plane][index], mask);
+            let (fitting, rotated) = (packed << used, packed.rotate_left(used as u32));
+            to[plane][place] = partial[plane] | fitting;
+            partial[plane] = select_unpredictable(used + count >= 64, rotated ^ fitting, partial[plane] | fitting);
+        }
+        length += count;
+    }
+    for plane in (0..PLANES).filter(|_| length % 64 > 0) {
+        to[plane][length / 64] = partial[plane];
     }
 }
 
 kernel! {
     /// Undoes [`compress`], with zeros outside the mask.
-    fn expand(to: &mut Vec<u64>, from: &[u64], mask: &[u64]) {
-        let (mut start, last) = (0, from.len() - 1);
-        to.extend(mask.iter().map(|&mask| {
-            let (low, high) = (from[(start / 64).min(last)], from[(start / 64 + 1).min(last)]);
-            let spaced = deposit::<WIDE>(window(low, high, start % 64), mask);
-            start += mask.count_ones() as usize;
-            spaced
-        }));
+    fn expand(to: &mut [u64], from: &[u64], mask: &[u64]) {
+        if to.len() == mask.len() {
+            expand_planes::<WIDE, 1>(to, from, mask)
+        } else {
+            expand_planes::<WIDE, 3>(to, from, mask)
+        }
+    }
+}
+
+#[inline(always)]
+fn expand_planes<const WIDE: bool, const PLANES: usize>(to: &mut [u64], from: &[u64], mask: &[u64]) {
+    let (stride, mut start) = (from.len() / PLANES, 0);
+    let mut planes = to.chunks_exact_mut(mask.len());
+    let to: [_; PLANES] = std::array::from_fn(|_| &mut planes.next().unwrap_or_default()[..mask.len()]);
+    let from: [_; PLANES] = std::array::from_fn(|plane| &from[plane * stride..][..stride]);
+    for (index, &mask) in mask.iter().enumerate() {
+        let low = start / 64;
+        if low >= stride {
+            return;
+        }
+        let high = (low + 1).min(stride - 1);
+        for plane in 0..PLANES {
+            to[plane][index] = deposit::<WIDE>(window(from[plane][low], from[plane][high], start % 64), mask);
+        }
+        start += mask.count_ones() as usize;
     }
 }
 
@@ -215,22 +255,28 @@ mod tests {
 
     proptest! {
         #[test]
-        fn both_twins_compress_and_expand(pairs in vec((any::<u64>(), mask_word()), 1..12)) {
-            let (bits, mask): (Vec<u64>, Vec<u64>) = pairs.into_iter().unzip();
-            let chosen: Vec<_> = (0..64 * bits.len()).filter(|&place| bit(&mask, place)).collect();
-            let (mut packed, mut portable) = (vec![0; bits.len() + 1], vec![0; bits.len() + 1]);
-            compress(&mut packed, &bits, &mask);
-            compress::twin::<false>(&mut portable, &bits, &mask);
-            prop_assert_eq!(&packed, &portable);
-            for (rank, &place) in chosen.iter().enumerate() {
-                prop_assert_eq!(bit(&packed, rank), bit(&bits, place));
-            }
+        fn both_twins_compress_and_expand(words_of_planes in vec((any::<[u64; 3]>(), mask_word()), 1..12)) {
+            let mask: Vec<u64> = words_of_planes.iter().map(|(_, mask)| *mask).collect();
+            let chosen: Vec<_> = (0..64 * mask.len()).filter(|&place| bit(&mask, place)).collect();
+            prop_assume!(!chosen.is_empty());
+            for planes in [1, 3] {
+                let plane = |plane: usize| words_of_planes.iter().map(move |(words, _)| words[plane]);
+                let bits: Vec<u64> = (0..planes).flat_map(plane).collect();
+                let [mut packed, mut portable] = [(); 2].map(|()| vec![0; planes * words(chosen.len())]);
+                compress(&mut packed, &bits, &mask);
+                compress::twin::<false>(&mut portable, &bits, &mask);
+                prop_assert_eq!(&packed, &portable);
+                for (packed, bits) in packed.chunks(words(chosen.len())).zip(bits.chunks(mask.len())) {
+                    prop_assert!(chosen.iter().enumerate().all(|(rank, &place)| bit(packed, rank) == bit(bits, place)));
+                }
 
-            let (mut spaced, mut portable) = (Vec::new(), Vec::new());
-            expand(&mut spaced, &packed, &mask);
-            expand::twin::<false>(&mut portable, &packed, &mask);
-            prop_assert_eq!(&spaced, &portable);
-            prop_assert_eq!(spaced, bits.iter().zip(&mask).map(|(bits, mask)| bits & mask).collect::<Vec<_>>());
+                let [mut spaced, mut portable] = [(); 2].map(|()| vec![0; bits.len()]);
+                expand(&mut spaced, &packed, &mask);
+                expand::twin::<false>(&mut portable, &packed, &mask);
+                prop_assert_eq!(&spaced, &portable);
+                let masked = bits.iter().zip(mask.iter().cycle()).map(|(bits, mask)| bits & mask);
+                prop_assert_eq!(spaced, masked.collect::<Vec<_>>());
+            }
         }
 
         #[test]

@@ -100,33 +100,43 @@ impl Route {
         })
     }
 
-    /// Appends one plane, rearranged.
-    pub(crate) fn carry(&self, to: &mut Vec<u64>, from: &[u64]) {
+    /// One or three planes, end to end, rearranged.
+    pub(crate) fn forwards(&self, from: &[u64]) -> Vec<u64> {
+        let planes = from.chunks_exact(words(self.sources()));
+        let select = |lanes: usize| {
+            let mut kept = vec![0; planes.len() * words(lanes)];
+            kernels::compress(&mut kept, from, self.selection());
+            kept
+        };
         match self.method() {
-            Method::Identity => to.extend_from_slice(from),
-            Method::Select => select(to, from, self.selection(), self.lanes()),
+            Method::Identity => from.to_vec(),
+            Method::Select => select(self.lanes()),
             Method::Repeat(starts) => {
                 // A run of equal bits is one change followed by none, so only the changes have to move.
-                let (mut kept, start) = (Vec::new(), to.len());
-                select(&mut kept, from, self.selection(), self.sources());
-                kernels::expand(to, &kernels::differences(&kept), starts);
-                kernels::accumulate(&mut to[start..]);
-                kernels::trim(&mut to[start..], self.lanes());
+                let (kept, mut bits) = (select(self.sources()), vec![0; planes.len() * starts.len()]);
+                for (kept, plane) in kept.chunks(words(self.sources())).zip(bits.chunks_mut(starts.len())) {
+                    kernels::expand(plane, &kernels::differences(kept), starts);
+                    kernels::accumulate(plane);
+                    kernels::trim(plane, self.lanes());
+                }
+                bits
             }
-            Method::Sparse | Method::Shuffle => to.extend(self.indices().chunks(64).map(|indices| {
-                let bit = |index: u32| from[index as usize / 64] >> (index % 64) & 1;
-                indices.iter().rev().fold(0, |word, &index| word << 1 | bit(index))
-            })),
+            Method::Sparse | Method::Shuffle => {
+                let fetch = |plane: &[u64], indices: &[u32]| {
+                    let bit = |index: u32| plane[index as usize / 64] >> (index % 64) & 1;
+                    indices.iter().rev().fold(0, |word, &index| word << 1 | bit(index))
+                };
+                planes.flat_map(|plane| self.indices().chunks(64).map(move |indices| fetch(plane, indices))).collect()
+            }
         }
     }
-}
 
-fn select(to: &mut Vec<u64>, from: &[u64], mask: &[u64], lanes: usize) {
-    let end = to.len() + words(lanes);
-    let start = to.len();
-    to.resize(end + 1, 0);
-    kernels::compress(&mut to[start..], from, mask);
-    to.truncate(end);
+    /// Undoes [`Self::forwards`] for a strictly rising route, with zeros in the lanes that it skips.
+    pub(crate) fn backwards(&self, from: &[u64]) -> Vec<u64> {
+        let mut bits = vec![0; from.len() / words(self.lanes()) * words(self.sources())];
+        kernels::expand(&mut bits, from, self.selection());
+        bits
+    }
 }
 
 impl Method {

@@ -84,12 +84,12 @@ impl Circuit {
             }
         }
         self.now = horizon;
-        self.known.retain(|_, node| node.strong_count() > 0);
     }
 
     /// Takes out the live gates up to a layer, in the order in which they run.
     fn due(&mut self, horizon: u32) -> Vec<Job> {
         let mut jobs = Vec::new();
+        self.known.clear();
         self.backlog = 0;
         self.pending.retain(|node| {
             let Some(node) = node.upgrade() else { return false };
