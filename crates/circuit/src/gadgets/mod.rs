@@ -51,6 +51,14 @@ fn complement(number: &[Wire]) -> Number {
 }
 
 impl Circuit {
+    /// Builds with the fewest ANDs, whatever the circuit's shape.
+    pub fn in_small_form<T>(&mut self, build: impl FnOnce(&mut Self) -> T) -> T {
+        let shape = std::mem::replace(&mut self.shape, Shape::SMALL);
+        let built = build(self);
+        self.shape = shape;
+        built
+    }
+
     pub fn select(&mut self, condition: &Wire, yes: &[Wire], no: &[Wire]) -> Number {
         self.bitwise(yes, no, |circuit, yes, no| circuit.pick(condition, yes, no))
     }

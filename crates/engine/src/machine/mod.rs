@@ -161,6 +161,10 @@ impl<J: Joint> Machine<'_, J> {
             Op::Keep { .. } | Op::Output { .. } | Op::Abort { .. } => {
                 self.effect(op, frame).map(|()| Vec::new())
             }
+            _ if step.chained => {
+                let (operands, scalar) = (self.columns(&op.operands(), frame)?, self.compiled.program[results[0]].ty.scalar);
+                Ok(vec![self.circuit.in_small_form(|circuit| scalars::apply(circuit, op, scalar, &operands))?.into()])
+            }
             _ => Ok(vec![self.single(op, results[0], frame)?]),
         }
     }

@@ -3,7 +3,7 @@
 //! Letting go of a variable then does two things: its memory is freed, and gates that only it held die
 //! before they cost anything.
 
-use bulkhead_language::ir::{Op, Statement, Var};
+use bulkhead_language::{ir::{Op, Statement, Var}, scalar::Binary};
 use std::collections::BTreeSet;
 
 #[derive(Default)]
@@ -23,6 +23,9 @@ pub struct Step<'a> {
     pub dying: Vec<Var>,
     /// Whether it may run in other lanes than its block's: it draws and reveals nothing.
     pub movable: bool,
+    /// Whether it is an addition whose sum goes straight into the next run of its block. Rippling carries overlap
+    /// along such a chain, so that the whole of it is no deeper than one, and shallow adders would make it deeper.
+    pub chained: bool,
     pub body: Plan<'a>,
 }
 
@@ -47,7 +50,12 @@ impl<'a> Step<'a> {
     fn new(statement: &'a Statement, own: &BTreeSet<Var>, live: &mut BTreeSet<Var>) -> Self {
         let body =
             statement.op.body().map(|body| Plan::new(&body.parameters, &body.statements, &body.yields));
-        let (body, mut reads) = body.unwrap_or_default();
+        let (mut body, mut reads) = body.unwrap_or_default();
+        if let Op::Reduce { body: block, .. } | Op::Scan { body: block, .. } | Op::Loop { body: block, .. } = &statement.op {
+            for Step { statement: Statement { results, op, .. }, chained, .. } in &mut body.steps {
+                *chained = matches!(op, Op::Binary(Binary::Add | Binary::Subtract, ..)) && block.yields.contains(&results[0]);
+            }
+        }
         reads.extend(statement.op.operands());
 
         let mut dying: Vec<_> =
@@ -55,6 +63,6 @@ impl<'a> Step<'a> {
         dying.extend(reads.iter().filter(|&&var| live.insert(var) && own.contains(&var)));
         let movable = !matches!(statement.op, Op::Random | Op::Declassify { .. })
             && body.steps.iter().all(|step| step.movable);
-        Self { statement, reads: reads.into_iter().collect(), dying, movable, body }
+        Self { statement, reads: reads.into_iter().collect(), dying, movable, chained: false, body }
     }
 }

@@ -15,9 +15,11 @@ impl<J: Joint> Machine<'_, J> {
         frame: &Arc<Frame>,
     ) -> Result<Vec<Data>, Error> {
         let segments = self.table(keys, frame)?.0;
+        let others: Vec<_> = lists.iter().copied().filter(|list| !keys.contains(list)).collect();
+        let ties_show = self.columns(&others, frame)?.iter().any(|other| other.as_uniform().is_none());
         let (keys, lists) = (self.columns(keys, frame)?, self.columns(lists, frame)?);
         let sorted = if keys.iter().any(Column::is_shared) {
-            self.sort_in_shares(&segments, &keys, &lists).await
+            self.sort_in_shares(&segments, &keys, &lists, ties_show).await
         } else {
             let order = order(&segments, &keys)?;
             lists.iter().map(|list| list.take(self.circuit, &order)).collect()
@@ -56,17 +58,13 @@ impl<J: Joint> Machine<'_, J> {
 
     /// Batcher's odd-even merge sort, cut off at each list's own length.
     ///
-    /// A network is not stable, so each row's first place joins its key as the least significant part. While
-    /// blocks of 2^k rows are merged only k bits of that differ, and the others fold away as public.
-    async fn sort_in_shares(
-        &mut self,
-        segments: &Segments,
-        keys: &[Column],
-        lists: &[Column],
-    ) -> Vec<Column> {
+    /// A network is not stable, so where ties could be told apart, each row's first place joins its key as the
+    /// least significant part. While blocks of 2^k rows are merged only k bits of that differ, and the others
+    /// fold away as public.
+    async fn sort_in_shares(&mut self, segments: &Segments, keys: &[Column], lists: &[Column], ties_show: bool) -> Vec<Column> {
         let merges = segments.longest().next_power_of_two().ilog2();
         let places: Vec<_> = segments.lengths().flat_map(|length| 0..length.into()).collect();
-        let mut wires = self.circuit.public_number(&places, merges as usize);
+        let mut wires = self.circuit.public_number(&places, if ties_show { merges as usize } else { 0 });
         wires.extend(keys.iter().rev().flat_map(|key| key.ranks(self.circuit)));
         let key_width = wires.len();
         wires.extend(lists.iter().flat_map(|list| list.wires(self.circuit)));

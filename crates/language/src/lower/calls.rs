@@ -5,7 +5,7 @@ use super::{
     lists::slots,
     scope::Frame,
     term::{Callable, List, Term},
-    types::Meeting,
+    types::{Meeting, Type},
 };
 use crate::{
     scalar::Scalar,
@@ -110,6 +110,13 @@ impl<'a> Lowerer<'a> {
                 self.array(items)
             }
             ("_zero", [like]) => self.common_type(&[like]).map(|ty| self.zero(&ty)),
+            ("_bits", [like]) => match self.common_type(&[like])? {
+                Type::Scalar(scalar @ Scalar::Unsigned(bits)) => {
+                    let masks = (0..bits).rev().map(|bit| self.builder.constant(scalar, 1 << bit));
+                    Ok(Term::Array(masks.map(Term::Scalar).collect()))
+                }
+                _ => self.fail_with("this key is not an unsigned integer", "use `sort_by` and `running_totals`"),
+            },
             ("_when", [condition, value]) => {
                 Ok(Term::optional(self.as_scalar(condition.clone(), Scalar::Bool)?, value.clone()))
             }
