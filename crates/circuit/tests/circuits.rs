@@ -58,6 +58,17 @@ fn a_choice_and_its_opposite_share_their_ands() {
 }
 
 #[test]
+fn a_shallow_minimum_is_no_deeper_than_its_comparison() {
+    let minimum = |circuit: &mut Circuit, x: &[Wire], y: &[Wire]| {
+        let less = circuit.less(x, y, &Wire::ZERO);
+        circuit.select(&less, x, y)
+    };
+    assert_eq!(cost(Shape::SMALL, minimum), (32 + 32, 33));
+    assert_eq!(cost(Shape { ands_per_layer: 2 * LANES as u64 }, minimum), (58 + 32, 7));
+    assert_eq!(cost(Shape::SHALLOW, minimum).1, 6);
+}
+
+#[test]
 fn gates_that_nobody_holds_never_run() {
     let low_byte_of_sum = |circuit: &mut Circuit, x: &[Wire], y: &[Wire]| {
         circuit.multiply(x, y);

@@ -48,8 +48,9 @@ pub struct Network {
 }
 
 impl Default for Network {
+    /// One machine, or one data centre.
     fn default() -> Self {
-        Self { round_trip_micros: 2_000, megabits_per_second: 1_000 }
+        Self { round_trip_micros: 1_000, megabits_per_second: 10_000 }
     }
 }
 

@@ -33,7 +33,7 @@ struct Arguments {
     #[arg(long, default_value_t = 4)]
     batches: u32,
     /// What a layer is worth in ANDs. Each gives a row.
-    #[arg(long, value_delimiter = ',', default_values_t = [0, 1_000, 10_000, u64::MAX])]
+    #[arg(long, value_delimiter = ',', default_values_t = [0, 10_000, 69_444, 416_666, u64::MAX])]
     shapes: Vec<u64>,
     /// The time is the least of so many runs.
     #[arg(long, default_value_t = 3)]
@@ -62,8 +62,7 @@ fn main() -> Result<()> {
         let engine = engine.clone().with_shape(Shape { ands_per_layer });
         let runs: Vec<_> = (0..arguments.runs).map(|_| measure(&engine, &batches)).collect::<Result<_>>()?;
         let cost = runs.into_iter().min_by_key(|cost| cost.time).context("no runs")?;
-        let each: Vec<_> = counts.iter().map(|count| count / batches.len()).collect();
-        let estimated = engine.estimate(0, batches[0].auctions.len(), &each).and_gates * batches.len() as u64;
+        let estimated = engine.estimate(0, 2_000, &counts).and_gates;
         let [ands, estimated] = [cost.ands, estimated].map(|ands| ands as f64 / bids);
         let (exchanges, ms) = (cost.exchanges, cost.time.as_secs_f64() * 1e3);
         println!("{ands_per_layer:21} | {ands:10.1} | {estimated:9.1} | {exchanges:9} | {ms:7.1}");

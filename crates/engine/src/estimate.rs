@@ -12,6 +12,7 @@ use futures::FutureExt;
 
 /// An operator sends each peer one bit for an AND's triple, and two to use it.
 const BITS_PER_AND: u64 = 3;
+const BATCHES: u64 = bulkhead_sharing::Shape::STANDARD.streams() as u64;
 /// A real round's sizes are not known in advance, so a dry run takes auctions in these proportions.
 const SAMPLE: [usize; 8] = [8, 2, 24, 4, 12, 3, 6, 5];
 /// A dry run has no more bids than this in its mean auction. The rest is scaled.
@@ -26,11 +27,12 @@ pub struct Estimate {
     pub sent_bytes: u64,
 }
 
-/// A layer costs half a round trip, and an AND costs the time to send its bits to every peer.
+/// A layer costs half a round trip, and an AND costs the time to send its bits to every peer. The batches of a
+/// shard run side by side, so they wait together but take turns on the link.
 pub fn shape(compiled: &Compiled) -> Shape {
     let network = compiled.options.network;
     let bits_in_flight = u64::from(network.round_trip_micros) * u64::from(network.megabits_per_second) / 2;
-    Shape { ands_per_layer: bits_in_flight / (BITS_PER_AND * peers(compiled)) }
+    Shape { ands_per_layer: bits_in_flight / (BITS_PER_AND * peers(compiled) * BATCHES) }
 }
 
 fn peers(compiled: &Compiled) -> u64 {
@@ -38,7 +40,7 @@ fn peers(compiled: &Compiled) -> u64 {
 }
 
 impl Engine {
-    /// The cost of one stage of so many auctions with so many bids in all for each input, as one batch.
+    /// The cost of one stage of so many auctions with so many bids in all for each input.
     ///
     /// It runs a few made-up auctions in the clear and scales up, which takes some milliseconds. Nothing may
     /// depend on it being right: a program whose work follows the values that it releases can cost anything.
@@ -50,7 +52,7 @@ impl Engine {
         let largest_mean = bids_per_input.iter().max().map_or(0, |bids| bids / auctions);
         let thinning = largest_mean.div_ceil(MAX_SAMPLE_BIDS).max(1);
         let scale = |count: u64| count.saturating_mul((auctions * thinning) as u64) / sample.len() as u64;
-        let shape = Shape { ands_per_layer: self.shape.ands_per_layer / scale(1).max(1) };
+        let shape = Shape { ands_per_layer: self.shape.ands_per_layer.saturating_mul(BATCHES) / scale(1).max(1) };
         let count = |input: usize, weight: usize| {
             let in_sample = bids_per_input.get(input).map_or(0, |bids| bids.saturating_mul(sample.len()))
                 / (auctions * thinning);

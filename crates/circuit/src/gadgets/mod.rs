@@ -8,6 +8,7 @@ mod add;
 mod carry;
 mod compare;
 mod multiply;
+mod select;
 mod shift;
 
 use crate::{Circuit, Wire};
@@ -59,10 +60,6 @@ impl Circuit {
         built
     }
 
-    pub fn select(&mut self, condition: &Wire, yes: &[Wire], no: &[Wire]) -> Number {
-        self.bitwise(yes, no, |circuit, yes, no| circuit.pick(condition, yes, no))
-    }
-
     pub fn bitwise(
         &mut self,
         x: &[Wire],
@@ -71,11 +68,6 @@ impl Circuit {
     ) -> Number {
         assert_eq!(x.len(), y.len(), "operands have the same width");
         x.iter().zip(y).map(|(x, y)| gate(self, x, y)).collect()
-    }
-
-    /// The number where `condition` holds, and zero elsewhere.
-    pub fn keep(&mut self, condition: &Wire, number: &[Wire]) -> Number {
-        number.iter().map(|wire| self.and(condition, wire)).collect()
     }
 
     /// The nearest value that fits, where `overflow` says that `wrapped` does not.

@@ -68,6 +68,13 @@ fn the_four_rules_on_uneven_auctions() {
     }
 }
 
+#[test]
+fn sorting_networks_on_uneven_auctions() {
+    for name in ["../experiments/sorting/capacity", "../experiments/sorting/market"] {
+        check(name, &rule(name), |engine| traffic(engine, 24));
+    }
+}
+
 /// The ANDs for each bid, and the exchanges.
 fn cost(name: &str, shape: Shape) -> (u64, u64) {
     let engine = engine(&rule(name), false).with_shape(shape);

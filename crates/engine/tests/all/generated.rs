@@ -2,6 +2,8 @@
 
 use crate::{generator::Generator, scattered::Scattered};
 use bulkhead_engine::{Engine, Shape, rehearse_with};
+use bulkhead_compiler::Compiled;
+use bulkhead_primitives::Digest;
 use bulkhead_workload::{Arbitrary, compare, evaluate};
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -38,4 +40,18 @@ fn random_programs_give_the_central_results() {
             assert!(reached.get(&(name.into(), shared)) > Some(&10), "{name}, on shares: {shared}");
         }
     }
+}
+
+/// Operators that gave one triple to different gates would reveal the difference of their operands. So this
+/// must hold on every machine, and whoever changes the engine so that it fails must raise the version with it.
+#[test]
+fn the_version_fixes_which_gate_takes_which_triple() {
+    let fingerprints = (0..30).flat_map(|seed| {
+        let engine = Engine::new(Arc::new(Generator::program(seed)));
+        let workload = Arbitrary { auctions: 20, seed, ..Arbitrary::default() }.generate(engine.program().interface());
+        let joints = rehearse_with(&engine, &workload, Scattered::new, Scattered::unmask).unwrap().joints;
+        joints.into_iter().map(|joint| (joint.fingerprint, joint.transcript))
+    });
+    let fingerprint = Digest::of("programs", &fingerprints.collect::<Vec<_>>());
+    assert_eq!((Compiled::VERSION, &fingerprint.to_string()[..16]), (1, "PINNED"));
 }

@@ -3,7 +3,7 @@
 //! With `InTheClear`, two planes stay zero, and a gate that mishandles them goes unseen. Here a bit is the XOR of
 //! its three planes, which obeys the same linear rules as a real share, and every fresh share is random.
 
-use bulkhead_primitives::{AuctionId, Party};
+use bulkhead_primitives::{AuctionId, Digest, Party};
 use bulkhead_sharing::{Carry, InTheClear, Joint, Rows, Shares};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
@@ -11,12 +11,14 @@ pub struct Scattered {
     pub plain: InTheClear,
     /// The length of every call so far, and what each opening revealed.
     pub transcript: Vec<(usize, Vec<u64>)>,
+    /// Of every operand of every AND so far, in its place.
+    pub fingerprint: Digest,
     rng: StdRng,
 }
 
 impl Scattered {
     pub fn new(window: u64) -> Self {
-        Self { plain: InTheClear::new(window), transcript: Vec::new(), rng: StdRng::seed_from_u64(window) }
+        Self { plain: InTheClear::new(window), transcript: Vec::new(), fingerprint: Digest::ZERO, rng: StdRng::seed_from_u64(window) }
     }
 
     pub fn unmask(&self, recipient: Party, auction: AuctionId, bytes: &mut [u8]) {
@@ -57,7 +59,9 @@ fn gather(shares: &Shares) -> Shares {
 impl Joint for Scattered {
     async fn and(&mut self, x: Shares, y: &Shares) -> Shares {
         self.transcript.push((x.words(), Vec::new()));
-        let product = self.plain.and(gather(&x), &gather(y)).await;
+        let (x, y) = (gather(&x), gather(y));
+        self.fingerprint = Digest::of("layer", &(self.fingerprint, &x.planes[0], &y.planes[0]));
+        let product = self.plain.and(x, &y).await;
         self.scatter(product)
     }
 

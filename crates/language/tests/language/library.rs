@@ -59,6 +59,16 @@ fn totals() {
 }
 
 #[test]
+fn the_key_at_which_a_total_is_reached() {
+    for wanted in [0, 1, 9, 30] {
+        agrees(&format!("rows.key_reaching({wanted} as u8, |(key, _)| key, |(_, tag)| tag)"), |rows, _| {
+            let up_to = |key: u8| rows.iter().filter(|row| row.0 <= key).map(|row| row.1).sum::<u8>();
+            json!((0..=u8::MAX).find(|&key| up_to(key) >= wanted).unwrap_or(u8::MAX))
+        });
+    }
+}
+
+#[test]
 fn searches() {
     agrees("(rows.first(), rows.last(), rows.get(2))", |rows, _| {
         json!([rows.first(), rows.last(), rows.get(2)])

@@ -86,8 +86,8 @@ fn each_row_draws_its_own_random_value() {
 }
 
 #[test]
-fn the_dear_rules_sort_once_and_carry_only_price_and_loads() {
-    for name in ["capacity.bh", "market.bh"] {
+fn rules_that_sort_do_so_once_and_carry_only_price_and_loads() {
+    for name in ["../experiments/sorting/capacity.bh", "../experiments/sorting/market.bh"] {
         let (program, mut carried) = (Game::example(name).program, Vec::new());
         program.visit(|statement| match &statement.op {
             Op::Sort { keys, lists } if program[keys[0]].ty.scalar.is_integer() => {
