@@ -44,6 +44,7 @@ fn random_programs_give_the_central_results() {
 
 /// Operators that gave one triple to different gates would reveal the difference of their operands. So this
 /// must hold on every machine, and whoever changes the engine so that it fails must raise the version with it.
+/// A change to the generated programs or their bids calls only for a new fingerprint.
 #[test]
 fn the_version_fixes_which_gate_takes_which_triple() {
     let fingerprints = (0..30).flat_map(|seed| {
@@ -53,5 +54,5 @@ fn the_version_fixes_which_gate_takes_which_triple() {
         joints.into_iter().map(|joint| (joint.fingerprint, joint.transcript))
     });
     let fingerprint = Digest::of("programs", &fingerprints.collect::<Vec<_>>());
-    assert_eq!((Compiled::VERSION, &fingerprint.to_string()[..16]), (1, "PINNED"));
+    assert_eq!((Compiled::VERSION, &fingerprint.to_string()[..16]), (2, "7425abf412ffe0e7"));
 }
