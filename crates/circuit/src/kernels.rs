@@ -150,7 +150,8 @@ fn compress_planes<const WIDE: bool, const PLANES: usize>(to: &mut [u64], from: 
             let packed = extract::<WIDE>(from[plane][index], mask);
             let (fitting, rotated) = (packed << used, packed.rotate_left(used as u32));
             to[plane][place] = partial[plane] | fitting;
-            partial[plane] = select_unpredictable(used + count >= 64, rotated ^ fitting, partial[plane] | fitting);
+            partial[plane] =
+                select_unpredictable(used + count >= 64, rotated ^ fitting, partial[plane] | fitting);
         }
         length += count;
     }

@@ -126,7 +126,9 @@ impl Route {
                     let bit = |index: u32| plane[index as usize / 64] >> (index % 64) & 1;
                     indices.iter().rev().fold(0, |word, &index| word << 1 | bit(index))
                 };
-                planes.flat_map(|plane| self.indices().chunks(64).map(move |indices| fetch(plane, indices))).collect()
+                planes
+                    .flat_map(|plane| self.indices().chunks(64).map(move |indices| fetch(plane, indices)))
+                    .collect()
             }
         }
     }

@@ -52,7 +52,8 @@ impl Engine {
         let largest_mean = bids_per_input.iter().max().map_or(0, |bids| bids / auctions);
         let thinning = largest_mean.div_ceil(MAX_SAMPLE_BIDS).max(1);
         let scale = |count: u64| count.saturating_mul((auctions * thinning) as u64) / sample.len() as u64;
-        let shape = Shape { ands_per_layer: self.shape.ands_per_layer.saturating_mul(BATCHES) / scale(1).max(1) };
+        let shape =
+            Shape { ands_per_layer: self.shape.ands_per_layer.saturating_mul(BATCHES) / scale(1).max(1) };
         let count = |input: usize, weight: usize| {
             let in_sample = bids_per_input.get(input).map_or(0, |bids| bids.saturating_mul(sample.len()))
                 / (auctions * thinning);

@@ -52,6 +52,10 @@ impl Circuit {
         factors.sort_by_key(|factor| self.ready(factor));
         let ([early, late], rest) = (factors, Wire::of(rest.clone()).flipped(condition.inverted));
         let ready = self.ready(condition);
-        (self.ready(&rest) < ready && self.ready(&early) + 2 <= ready).then_some(LastStep { rest, early, late })
+        (self.ready(&rest) < ready && self.ready(&early) + 2 <= ready).then_some(LastStep {
+            rest,
+            early,
+            late,
+        })
     }
 }

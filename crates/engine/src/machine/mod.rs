@@ -162,8 +162,13 @@ impl<J: Joint> Machine<'_, J> {
                 self.effect(op, frame).map(|()| Vec::new())
             }
             _ if step.chained => {
-                let (operands, scalar) = (self.columns(&op.operands(), frame)?, self.compiled.program[results[0]].ty.scalar);
-                Ok(vec![self.circuit.in_small_form(|circuit| scalars::apply(circuit, op, scalar, &operands))?.into()])
+                let (operands, scalar) =
+                    (self.columns(&op.operands(), frame)?, self.compiled.program[results[0]].ty.scalar);
+                Ok(vec![
+                    self.circuit
+                        .in_small_form(|circuit| scalars::apply(circuit, op, scalar, &operands))?
+                        .into(),
+                ])
             }
             _ => Ok(vec![self.single(op, results[0], frame)?]),
         }

@@ -3,7 +3,10 @@
 //! Letting go of a variable then does two things: its memory is freed, and gates that only it held die
 //! before they cost anything.
 
-use bulkhead_language::{ir::{Op, Statement, Var}, scalar::Binary};
+use bulkhead_language::{
+    ir::{Op, Statement, Var},
+    scalar::Binary,
+};
 use std::collections::BTreeSet;
 
 #[derive(Default)]
@@ -38,7 +41,7 @@ impl<'a> Plan<'a> {
         let own_yields = live.intersection(&own).copied().collect();
 
         let mut steps: Vec<_> =
-            statements.iter().rev().map(|statement| Step::new(statement, &own, &mut live)).collect();
+            statements.iter().rev().filter_map(|statement| Step::new(statement, &own, &mut live)).collect();
         steps.reverse();
         let unused = parameters.iter().copied().filter(|parameter| !live.remove(parameter)).collect();
         (Self { steps, unused, own_yields }, live)
@@ -46,23 +49,32 @@ impl<'a> Plan<'a> {
 }
 
 impl<'a> Step<'a> {
-    /// Turns what is `live` after the statement into what is live before it.
-    fn new(statement: &'a Statement, own: &BTreeSet<Var>, live: &mut BTreeSet<Var>) -> Self {
+    /// Turns what is `live` after the statement into what is live before it. `None` if it need not run.
+    fn new(statement: &'a Statement, own: &BTreeSet<Var>, live: &mut BTreeSet<Var>) -> Option<Self> {
         let body =
             statement.op.body().map(|body| Plan::new(&body.parameters, &body.statements, &body.yields));
         let (mut body, mut reads) = body.unwrap_or_default();
-        if let Op::Reduce { body: block, .. } | Op::Scan { body: block, .. } | Op::Loop { body: block, .. } = &statement.op {
+        if let Op::Reduce { body: block, .. } | Op::Scan { body: block, .. } | Op::Loop { body: block, .. } =
+            &statement.op
+        {
             for Step { statement: Statement { results, op, .. }, chained, .. } in &mut body.steps {
-                *chained = matches!(op, Op::Binary(Binary::Add | Binary::Subtract, ..)) && block.yields.contains(&results[0]);
+                *chained = matches!(op, Op::Binary(Binary::Add | Binary::Subtract, ..))
+                    && block.yields.contains(&results[0]);
             }
         }
         reads.extend(statement.op.operands());
 
+        let movable = !matches!(statement.op, Op::Random | Op::Declassify { .. })
+            && body.steps.iter().all(|step| step.movable);
+        if movable
+            && !statement.results.is_empty()
+            && !statement.results.iter().any(|result| live.contains(result))
+        {
+            return None;
+        }
         let mut dying: Vec<_> =
             statement.results.iter().copied().filter(|result| !live.remove(result)).collect();
         dying.extend(reads.iter().filter(|&&var| live.insert(var) && own.contains(&var)));
-        let movable = !matches!(statement.op, Op::Random | Op::Declassify { .. })
-            && body.steps.iter().all(|step| step.movable);
-        Self { statement, reads: reads.into_iter().collect(), dying, movable, chained: false, body }
+        Some(Self { statement, reads: reads.into_iter().collect(), dying, movable, chained: false, body })
     }
 }

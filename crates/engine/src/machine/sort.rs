@@ -61,7 +61,13 @@ impl<J: Joint> Machine<'_, J> {
     /// A network is not stable, so where ties could be told apart, each row's first place joins its key as the
     /// least significant part. While blocks of 2^k rows are merged only k bits of that differ, and the others
     /// fold away as public.
-    async fn sort_in_shares(&mut self, segments: &Segments, keys: &[Column], lists: &[Column], ties_show: bool) -> Vec<Column> {
+    async fn sort_in_shares(
+        &mut self,
+        segments: &Segments,
+        keys: &[Column],
+        lists: &[Column],
+        ties_show: bool,
+    ) -> Vec<Column> {
         let merges = segments.longest().next_power_of_two().ilog2();
         let places: Vec<_> = segments.lengths().flat_map(|length| 0..length.into()).collect();
         let mut wires = self.circuit.public_number(&places, if ties_show { merges as usize } else { 0 });

@@ -113,8 +113,12 @@ fn an_estimate_is_within_a_factor_of_two() {
 /// With few lanes, columns are often uniform by chance, and are then folded.
 #[test]
 fn the_four_rules_on_tiny_batches() {
-    for (name, seed) in ["lane", "capacity", "market", "tender"].into_iter().flat_map(|name| (0..12).map(move |seed| (name, seed))) {
-        let plan = Arbitrary { auctions: 1 + seed as u32 % 6, members: 3, slots: 2, seed, ..Arbitrary::default() };
+    for (name, seed) in ["lane", "capacity", "market", "tender"]
+        .into_iter()
+        .flat_map(|name| (0..12).map(move |seed| (name, seed)))
+    {
+        let plan =
+            Arbitrary { auctions: 1 + seed as u32 % 6, members: 3, slots: 2, seed, ..Arbitrary::default() };
         check(name, &rule(name), |engine| plan.generate(engine.program().interface()));
     }
 }

@@ -18,7 +18,12 @@ pub struct Scattered {
 
 impl Scattered {
     pub fn new(window: u64) -> Self {
-        Self { plain: InTheClear::new(window), transcript: Vec::new(), fingerprint: Digest::ZERO, rng: StdRng::seed_from_u64(window) }
+        Self {
+            plain: InTheClear::new(window),
+            transcript: Vec::new(),
+            fingerprint: Digest::ZERO,
+            rng: StdRng::seed_from_u64(window),
+        }
     }
 
     pub fn unmask(&self, recipient: Party, auction: AuctionId, bytes: &mut [u8]) {

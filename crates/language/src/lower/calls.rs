@@ -115,7 +115,8 @@ impl<'a> Lowerer<'a> {
                     let masks = (0..bits).rev().map(|bit| self.builder.constant(scalar, 1 << bit));
                     Ok(Term::Array(masks.map(Term::Scalar).collect()))
                 }
-                _ => self.fail_with("this key is not an unsigned integer", "use `sort_by` and `running_totals`"),
+                _ => self
+                    .fail_with("this key is not an unsigned integer", "use `sort_by` and `running_totals`"),
             },
             ("_when", [condition, value]) => {
                 Ok(Term::optional(self.as_scalar(condition.clone(), Scalar::Bool)?, value.clone()))
