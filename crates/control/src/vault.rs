@@ -5,7 +5,7 @@
 use crate::{
     Error,
     ceremony::{Draw, HeldSeeds, Outcome},
-    placement::Layout,
+    placement::{Layout, Post},
 };
 use bulkhead_host::Host;
 use bulkhead_primitives::{Epoch, codec};
@@ -14,7 +14,7 @@ use bulkhead_protocol::{
     incarnation::Life,
 };
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 const PREFIX: &str = "vault-";
 
@@ -30,6 +30,8 @@ pub(crate) struct Contents {
     /// This disk is known to have been empty or old, and the log has not recorded a new life since.
     pub rebuilding: bool,
     pub layout: Layout,
+    /// The shards that a worker has said it serves, or may have said so to a disk that was lost.
+    pub served: BTreeSet<Post>,
 }
 
 pub(crate) struct Vault {

@@ -23,6 +23,19 @@ fn odd_seeds_keep_every_promise() {
     passes(FIXED_SEEDS.skip(1).step_by(2));
 }
 
+/// A bidder waited for ever to learn the epoch of a round that the operators had forgotten, or the driver of a
+/// bidder deadlocked. These are two of 42.
+#[test]
+fn a_bidder_that_lags_catches_up() {
+    passes([26, 58]);
+}
+
+/// A restart just after a deployment made shards rebuild although no disk was lost, and too few were left.
+#[test]
+fn a_shard_that_was_never_served_needs_no_rebuilding() {
+    passes([266, 497]);
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     let run = || simulate(FIXED_SEEDS.end, Size::Small).unwrap();

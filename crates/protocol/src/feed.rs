@@ -34,11 +34,11 @@ pub enum Feed {
         deployment: DeploymentId,
         workers: Vec<String>,
     },
-    /// Serve this shard of each window. It is `fresh` if no process of this operator can have served it yet.
+    /// Serve this shard of each window.
     Assign {
         deployment: DeploymentId,
         index: u16,
-        fresh: bool,
+        served: Served,
     },
     Release {
         deployment: DeploymentId,
@@ -49,6 +49,17 @@ pub enum Feed {
     Published(Box<Publication>),
     /// About twice a second, so that a lost frame is soon missed.
     Tick,
+}
+
+/// Whether any process of this operator has served a shard before, as far as the control node knows.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Served {
+    /// None can have.
+    Never,
+    /// None has said so, by a disk that seems whole. A worker with nothing of the shard has then lost
+    /// nothing, unless that disk is old.
+    NotThatWeKnow,
+    Perhaps,
 }
 
 /// From the worker.

@@ -9,7 +9,7 @@ use crate::{Config, Error, latest::Latest, shard, view::View, worker::Worker};
 use bulkhead_host::{Host, Limits, Link, Task};
 use bulkhead_primitives::{DeploymentId, Digest, SecretKey, codec};
 use bulkhead_protocol::{
-    feed::{Feed, Report},
+    feed::{Feed, Report, Served},
     ledger::Ledger,
 };
 use futures::FutureExt;
@@ -164,7 +164,7 @@ impl Follower {
         let worker = self.worker.clone();
         match feed {
             Feed::Tick => {}
-            Feed::Assign { deployment, index, fresh } => self.assign(deployment, index, fresh),
+            Feed::Assign { deployment, index, served } => self.assign(deployment, index, served),
             Feed::Release { deployment, index } => {
                 if self.shards.get_mut(&(deployment, index)).and_then(Option::take).is_some() {
                     tracing::info!(path = "release-shard", deployment, index, "let a shard go");
@@ -220,13 +220,13 @@ impl Follower {
         Ok(())
     }
 
-    fn assign(&mut self, deployment: DeploymentId, index: u16, fresh: bool) {
-        let fresh = match self.shards.get(&(deployment, index)) {
+    fn assign(&mut self, deployment: DeploymentId, index: u16, served: Served) {
+        let served = match self.shards.get(&(deployment, index)) {
             Some(Some(_)) => return,
-            Some(None) => false,
-            None => fresh,
+            Some(None) => Served::Perhaps,
+            None => served,
         };
-        let task = self.worker.spawn_vital(shard::serve(self.worker.clone(), deployment, index, fresh));
+        let task = self.worker.spawn_vital(shard::serve(self.worker.clone(), deployment, index, served));
         self.shards.insert((deployment, index), Some(task));
     }
 }

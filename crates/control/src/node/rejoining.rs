@@ -9,7 +9,7 @@
 //! that the disk has forgotten. If it was old and nobody could tell, this operator counts as faulty until
 //! its announcement is in the log.
 
-use super::Node;
+use super::{Node, workers::posts};
 use crate::Error;
 use bulkhead_host::Host;
 use bulkhead_log::View;
@@ -108,6 +108,7 @@ impl Node {
         } else if self.vault.contents.rebuilding && self.log.status().voting {
             // The log starts to vote only once the fence is on the disk.
             self.vault.contents.rebuilding = false;
+            self.vault.contents.served.extend(self.ledger.deployments().iter().flat_map(posts));
             self.vault.save().await?;
         }
         if self.rejoin.voting && !self.rejoin.caught_up && self.has_results_of_a_quorum() {

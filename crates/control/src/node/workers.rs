@@ -9,12 +9,13 @@ use crate::{
     door::WorkerLink,
     message::Published,
     placement::{Health, Layout, Mover, Post, Survey},
+    vault::Contents,
 };
 use bulkhead_host::Sender;
 use bulkhead_primitives::{Digest, Epoch, OperatorId, Time, Window, codec};
 use bulkhead_protocol::{
     admin::WorkerStatus,
-    feed::{Counters, Feed, Report},
+    feed::{Counters, Feed, Report, Served},
     ledger::{Deployment, Entry, Stand},
 };
 use bulkhead_sharing::Seeds;
@@ -74,7 +75,7 @@ impl Worker {
     }
 }
 
-fn posts(deployment: &Deployment) -> impl Iterator<Item = Post> + use<> {
+pub(super) fn posts(deployment: &Deployment) -> impl Iterator<Item = Post> + use<> {
     let id = deployment.id;
     (0..deployment.program.shards).map(move |index| (id, index))
 }
@@ -146,9 +147,9 @@ impl Workers {
     }
 
     /// Tells one worker whether a shard is its own.
-    fn assign(&mut self, worker: usize, post: Post, layout: &Layout) {
+    fn assign(&mut self, worker: usize, post: Post, vault: &Contents) {
         let (worker, (deployment, index)) = (&mut self.all[worker], post);
-        let is_home = layout.homes.get(&post) == Some(&worker.address);
+        let is_home = vault.layout.homes.get(&post) == Some(&worker.address);
         let Some(link) = worker.fed() else { return };
         if !is_home {
             return link.send(&Feed::Release { deployment, index });
@@ -158,7 +159,12 @@ impl Workers {
         if !fresh {
             self.fresh.remove(&post);
         }
-        link.send(&Feed::Assign { deployment, index, fresh });
+        let served = match fresh {
+            true => Served::Never,
+            false if vault.rebuilding || vault.served.contains(&post) => Served::Perhaps,
+            false => Served::NotThatWeKnow,
+        };
+        link.send(&Feed::Assign { deployment, index, served });
     }
 
     fn health(&self, now: Time, lost_after: Duration) -> Vec<(&str, Health)> {
@@ -204,7 +210,7 @@ impl Node {
         link.started = true;
         opening.iter().for_each(|feed| link.send(feed));
         for post in self.ledger.deployments().iter().flat_map(posts) {
-            self.workers.assign(index, post, &self.vault.contents.layout);
+            self.workers.assign(index, post, &self.vault.contents);
         }
         if let Some(link) = self.workers.all[index].fed() {
             self.workers.closed.iter().for_each(|window| link.send(&Feed::Close(*window)));
@@ -241,7 +247,13 @@ impl Node {
             None => worker.link = None,
             Some(Report::Hello { .. }) => {}
             Some(Report::Alive(counters)) => worker.counters = counters,
-            Some(Report::Serving(posts)) => worker.serving = posts.into_iter().collect(),
+            Some(Report::Serving(posts)) => {
+                worker.serving = posts.into_iter().collect();
+                if !worker.serving.is_subset(&self.vault.contents.served) {
+                    self.vault.contents.served.extend(&worker.serving);
+                    self.vault.save().await?;
+                }
+            }
             Some(Report::Submit(entry)) if self.ledger.allows(&entry).is_ok() => self.submit(&entry),
             Some(Report::Submit(_)) => {}
             Some(Report::Cleared(certificate)) => self.take_cleared(certificate).await?,
@@ -289,7 +301,7 @@ impl Node {
             self.all_routes(deployment).iter().for_each(|feed| self.workers.feed(feed));
         }
         for worker in 0..self.workers.all.len() {
-            changed.iter().for_each(|&post| self.workers.assign(worker, post, &self.vault.contents.layout));
+            changed.iter().for_each(|&post| self.workers.assign(worker, post, &self.vault.contents));
         }
         Ok(())
     }

@@ -3,7 +3,7 @@
 use bulkhead_host::{Host, Limits, Sender};
 use bulkhead_primitives::{Certificate, Digest, Epoch, OperatorId, Shard, Window, codec};
 use bulkhead_protocol::{
-    feed::{Counters, Feed, Report},
+    feed::{Counters, Feed, Report, Served},
     fixtures::{held_seal, operator_key, sign},
     ledger::{Entry, Ledger, Stand},
     results::{Cleared, Head},
@@ -62,7 +62,9 @@ impl Told {
             Feed::Seeds { epoch, seeds } => drop(self.seeds.insert(epoch, codec::decode(&seeds).unwrap())),
             Feed::Erase { epoch } => drop(self.seeds.remove(&epoch)),
             Feed::Routes { operator, workers, .. } => drop(self.routes.insert(operator, workers)),
-            Feed::Assign { index, fresh, .. } => _ = self.shards.entry(index).or_insert(fresh),
+            Feed::Assign { index, served, .. } => {
+                _ = self.shards.entry(index).or_insert(served == Served::Never)
+            }
             Feed::Release { index, .. } => _ = self.shards.remove(&index),
             Feed::Close(window) => self.closed = self.closed.max(Some(window)),
             Feed::Published(publication) => {

@@ -7,7 +7,7 @@ use bulkhead_harness::local::Node;
 use bulkhead_host::Host;
 use bulkhead_primitives::{OperatorId, SecretKey};
 use bulkhead_protocol::{
-    admin::{Phase, Status},
+    admin::{Phase, Request, Status},
     genesis::{Cluster as Contacts, Contact},
 };
 use bulkhead_simulator::{Machine, World};
@@ -157,7 +157,16 @@ impl Cluster {
         bidders.filter(|member| !self.has_finished(member)).map(|member| member.name()).collect()
     }
 
-    pub async fn status(&self, operator: OperatorId) -> Option<Status> {
+    /// Gives up after a while, since the control node may be dead.
+    pub async fn drain(&self, Node { operator, worker }: Node, drain: bool) {
+        let keys = [(operator, self.admin_key.clone())].into();
+        if let Ok(admin) = Admin::new(&self.world.host(), &self.contacts, keys) {
+            let request = Request::Drain { worker: address(operator, worker), drain };
+            admin.survey(&request, 1, Duration::from_secs(5)).await;
+        }
+    }
+
+    async fn status(&self, operator: OperatorId) -> Option<Status> {
         self.admin.statuses(Duration::from_millis(300)).await.remove(&operator)
     }
 

@@ -20,8 +20,18 @@ macro_rules! examples {
     };
 }
 
-const EXAMPLES: [(&str, &str); 4] = examples!["lane", "capacity", "market", "tender"];
-const TIDEWATER_RULES: [(&str, &str); 4] = examples!["lane", "capacity", "market", "tender"];
+const TIDEWATER_RULES: &[(&str, &str)] = &examples!["lane", "capacity", "market", "tender"];
+/// Between them they have stages, lasting state, random values and parties that are no family.
+const OTHER_EXAMPLES: &[(&str, &str)] = &examples![
+    "best_and_final",
+    "budget",
+    "lottery",
+    "secret_winner",
+    "viaduct/guessing_game",
+    "viaduct/rochambeau",
+    "viaduct/two_round_bidding"
+];
+const OTHER_EXAMPLES_FROM_SEED: u64 = 1_000;
 
 pub struct Exchange {
     pub id: DeploymentId,
@@ -40,13 +50,18 @@ impl Exchange {
         id: DeploymentId,
         committee: Committee,
         size: Size,
+        seed: u64,
         random: &mut Rng,
     ) -> anyhow::Result<Self> {
-        let (name, source) = pick(if size == Size::Small { &EXAMPLES[..] } else { &TIDEWATER_RULES }, random);
-        let source = match committee {
-            Committee::Seven => source.into(),
-            Committee::Four => source.replace("committee 7 tolerating 2", "committee 4 tolerating 1"),
+        let is_other = size == Size::Small && seed >= OTHER_EXAMPLES_FROM_SEED && random.random();
+        let (path, source) = pick(if is_other { OTHER_EXAMPLES } else { TIDEWATER_RULES }, random);
+        let name = path.trim_start_matches("viaduct/");
+        let declare = |committee: Committee| {
+            format!("committee {} tolerating {}", committee.size(), committee.faults())
         };
+        let source = [Committee::Four, Committee::Seven]
+            .into_iter()
+            .fold(source.to_owned(), |source, other| source.replace(&declare(other), &declare(committee)));
         let compiled = bulkhead_compiler::compile(&source, Options::default());
         let engine =
             Engine::new(Arc::new(compiled.ok().with_context(|| format!("{name} does not compile"))?));

@@ -23,6 +23,9 @@ use std::{
     time::Duration,
 };
 
+const LONG_OUTAGE: Duration = Duration::from_secs(25);
+/// About how long a control node gives notice before it moves a shard.
+const MOVE_TIME: Duration = Duration::from_secs(3);
 const BACKUP_GAP: Duration = Duration::from_millis(1_500);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -45,10 +48,14 @@ pub enum Fault {
     /// All that some machines send is up to seconds late.
     Slowness,
     Storm,
+    /// A crash that lasts for so many rounds that the others forget the first of them.
+    LongOutage,
+    /// An administrator moves every shard off a worker.
+    Drain,
 }
 
 impl Fault {
-    pub const ALL: [Self; 13] = [
+    pub const ALL: [Self; 15] = [
         Self::Crash,
         Self::PowerCut,
         Self::Death,
@@ -62,7 +69,14 @@ impl Fault {
         Self::OneWayCut,
         Self::Slowness,
         Self::Storm,
+        Self::LongOutage,
+        Self::Drain,
     ];
+
+    /// No simulation with a lower seed draws it.
+    pub fn first_seed(self) -> u64 {
+        if matches!(self, Self::LongOutage | Self::Drain) { 1_000 } else { 0 }
+    }
 }
 
 pub struct Saboteur<'a> {
@@ -150,6 +164,11 @@ impl<'a> Saboteur<'a> {
             | Fault::EmptyDisk => {
                 return self.restart(fault, &victims, span, random).await;
             }
+            Fault::LongOutage if random.random_bool(0.3) => {
+                return self.restart(fault, &victims, LONG_OUTAGE + span, random).await;
+            }
+            Fault::LongOutage => return None,
+            Fault::Drain => return self.drain(&victims, span).await,
             Fault::Pause => {
                 self.seize(&victims)?;
                 self.hold(fault, &machines, span, Machine::pause, Machine::resume).await;
@@ -285,6 +304,21 @@ impl<'a> Saboteur<'a> {
         } else if is_faulty {
             self.await_rejoining(operators).await;
         }
+        Some(())
+    }
+
+    /// A shard that moves arrives on an empty disk.
+    async fn drain(&self, victims: &[Member], span: Duration) -> Option<()> {
+        let [member @ Member::Node(node)] = victims else { return None };
+        let operators = operators_of(victims);
+        if node.worker.is_none() || self.cluster.scenario.workers == 1 || !self.make_faulty(&operators) {
+            return None;
+        }
+        self.cluster.drain(*node, true).await;
+        self.hold(Fault::Drain, &[self.cluster.machine(member)], span + MOVE_TIME, |_| (), |_| ()).await;
+        self.cluster.drain(*node, false).await;
+        self.cluster.world.sleep(MOVE_TIME).await;
+        self.await_rejoining(operators).await;
         Some(())
     }
 

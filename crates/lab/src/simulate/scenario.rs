@@ -2,6 +2,9 @@
 //!
 //! Each seed turns on only some kinds of fault. With all of them at once, the common ones would hide the
 //! states that only the rare ones reach.
+//!
+//! A seed that has failed is kept as a test, so a seed must go on standing for the same scenario. Whatever is
+//! added to the draw therefore names the first seed that may have it, beyond any that has been kept.
 
 use super::{exchange::Exchange, faults::Fault};
 use crate::cheaters::Cheat;
@@ -45,7 +48,7 @@ impl Scenario {
         let seven = size == Size::AllBidders || random.random_bool(0.6);
         let committee = if seven { Committee::Seven } else { Committee::Four };
         let exchanges = if size == Size::Small && random.random_bool(0.15) { 2 } else { 1 };
-        let exchange = |id| Exchange::draw(id, committee, size, random).map(Arc::new);
+        let exchange = |id| Exchange::draw(id, committee, size, seed, random).map(Arc::new);
         Ok(Self {
             committee,
             exchanges: (0..exchanges).map(exchange).collect::<Result<_, _>>()?,
@@ -58,10 +61,13 @@ impl Scenario {
                 epoch_s: pick(&[4, 10, 86_400], random),
                 ..Policy::default()
             },
-            cheats: draw_cheats(committee, random),
+            cheats: draw_cheats(committee, seed, random),
             weather: if random.random_bool(0.4) { Weather::CALM } else { draw_weather(0.02, random) },
             flush_time_max: Duration::from_millis(pick(&[1, 5, 50], random)),
-            faults: Fault::ALL.into_iter().filter(|_| random.random()).collect(),
+            faults: Fault::ALL
+                .into_iter()
+                .filter(|fault| seed >= fault.first_seed() && random.random())
+                .collect(),
             fault_gap: Duration::from_millis(pick(&[300, 1_000, 3_000], random)),
             troubled_founding: random.random_bool(0.25),
         })
@@ -92,12 +98,13 @@ pub fn draw_weather(share_max: f64, random: &mut Rng) -> Weather {
     }
 }
 
-fn draw_cheats(committee: Committee, random: &mut Rng) -> BTreeMap<OperatorId, Vec<Cheat>> {
+fn draw_cheats(committee: Committee, seed: u64, random: &mut Rng) -> BTreeMap<OperatorId, Vec<Cheat>> {
     let count = if random.random() { 0 } else { random.random_range(1..=committee.faults()) };
     let cheaters = committee.operators().sample(random, count);
+    let known: Vec<_> = Cheat::ALL.iter().copied().filter(|cheat| seed >= cheat.first_seed()).collect();
     let mut cheats = || {
         let count = random.random_range(1..=2);
-        Cheat::ALL.sample(random, count).copied().collect()
+        known.sample(random, count).copied().collect()
     };
     cheaters.into_iter().map(|operator| (operator, cheats())).collect()
 }

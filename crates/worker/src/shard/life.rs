@@ -9,7 +9,7 @@ use crate::{Error, worker::Worker};
 use bulkhead_host::Journal;
 use bulkhead_primitives::{DeploymentId, codec};
 use bulkhead_protocol::{
-    feed::Report,
+    feed::{Report, Served},
     incarnation::{Incarnation, Life, Scope},
     ledger::Entry,
 };
@@ -62,7 +62,7 @@ pub async fn begin(
     worker: &Worker,
     deployment: DeploymentId,
     index: u16,
-    fresh: bool,
+    served: Served,
 ) -> Result<(Mark, Life), Error> {
     let (journal, records) = worker.host.open_journal(&format!("mark-d{deployment}-{index}")).await?;
     let mut mark = Mark { journal, whole: false, nonces: Vec::new() };
@@ -70,10 +70,12 @@ pub async fn begin(
 
     let scope = Scope::Shard { deployment, index };
     let latest = || worker.view().ledger.incarnation(scope, worker.me).map(|signed| signed.statement.clone());
-    if fresh && records.is_empty() && latest().is_none() {
+    if served != Served::Perhaps && records.is_empty() && latest().is_none() {
         mark.write(Note::Whole(true));
-        mark.journal.sync().await?;
-        return Ok((mark, 0));
+        if served == Served::Never {
+            mark.journal.sync().await?;
+            return Ok((mark, 0));
+        }
     }
     loop {
         let before = latest();

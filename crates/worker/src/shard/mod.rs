@@ -29,6 +29,7 @@ use bulkhead_intake::Start;
 use bulkhead_primitives::{DeploymentId, OperatorId, Shard, Window, codec};
 use bulkhead_protocol::{
     bidder::Request,
+    feed::Served,
     incarnation::Scope,
     ledger::Stand,
     motion::Program,
@@ -70,7 +71,7 @@ pub async fn serve(
     worker: Arc<Worker>,
     deployment: DeploymentId,
     index: u16,
-    mut fresh: bool,
+    mut served: Served,
 ) -> Result<(), Error> {
     let program = worker.view.find(|view| Some(view.ledger.deployment(deployment)?.program.clone())).await;
     let source = program.clone();
@@ -83,7 +84,7 @@ pub async fn serve(
     };
     loop {
         let (post, _tasks) = Post::open(&worker, deployment, index, &program, &engine).await?;
-        post.live_once(std::mem::take(&mut fresh)).await?;
+        post.live_once(std::mem::replace(&mut served, Served::Perhaps)).await?;
         tracing::warn!(path = "displaced", deployment, index, "another process has taken over a shard");
         drop((post, _tasks));
         worker.host.sleep(DISPLACED_PAUSE).await;
@@ -129,9 +130,9 @@ impl Post {
     }
 
     /// Opens window after window, until the log shows a later life of ours.
-    async fn live_once(self: &Arc<Self>, fresh: bool) -> Result<(), Error> {
+    async fn live_once(self: &Arc<Self>, served: Served) -> Result<(), Error> {
         let (worker, scope) = (&self.worker, Scope::Shard { deployment: self.deployment, index: self.index });
-        let (mark, life) = life::begin(worker, self.deployment, self.index, fresh).await?;
+        let (mark, life) = life::begin(worker, self.deployment, self.index, served).await?;
         let mut view = worker.view();
         let first_fresh_round =
             if life == 0 { 0 } else { view.deployment(self.deployment).first_future_round() };
