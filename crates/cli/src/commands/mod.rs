@@ -39,6 +39,7 @@ pub mod admin;
 pub mod configure;
 pub mod control;
 pub mod drain;
+pub mod evidence;
 pub mod keygen;
 pub mod renew;
 pub mod status;
@@ -74,6 +75,7 @@ subcommands! {
     Status => status,
     Drain => drain,
     Renew => renew,
+    Evidence => evidence,
 
     // For the shell.
     Completions => completions,

@@ -1,0 +1,135 @@
+#!/usr/bin/env bash
+# Rehearses every step of the runbook on this machine: seven operators, each with its own keys.
+# Usage: docs/drill.sh [BULKHEAD]     It takes about a minute, and ports 17400 to 17499 of loopback.
+set -euo pipefail
+repo=$(cd "$(dirname "$0")/.." && pwd)
+bulkhead=$(realpath "${1:-$repo/target/release/bulkhead}")
+site=$(mktemp -d)
+cd "$site"
+export BULKHEAD_CLUSTER=$site/cluster.toml
+declare -A pids
+finish() {
+    local code=$?
+    kill "${pids[@]}" 2>/dev/null || true
+    wait
+    if [ $code = 0 ]; then rm -r "$site"; else echo "The drill failed. The nodes' logs are in $site." >&2; fi
+}
+trap finish EXIT
+
+step() { printf '\n== %s (at %d s)\n' "$1" $SECONDS; }
+eventually() {
+    local deadline=$((SECONDS + 90))
+    until "$@" >last.txt 2>&1; do
+        [ $SECONDS -lt $deadline ] || { cat last.txt; echo "never came true: $*"; return 1; } >&2
+        sleep 0.3
+    done
+}
+# as N COMMAND...: runs a command as operator N's administrator.
+as() { "$bulkhead" "$2" --admin-key "$1=admin-$1.key" "${@:3}"; }
+shows() { local status; status=$(as "$1" status) || true; grep -F "$2" <<<"$status"; }
+start() {
+    local role=(control)
+    [ "$2" = control ] || role=(worker --index "$2")
+    "$bulkhead" "${role[@]}" --config "operator-$1/operator.toml" 2>>"operator-$1/$2.log" &
+    pids[$1.$2]=$!
+}
+# A node that is asked to stop must exit with 0.
+stop() { kill "${pids[$1.$2]}"; wait "${pids[$1.$2]}"; unset "pids[$1.$2]"; }
+# Five administrators, each on their own, give the same command.
+five() {
+    local jobs=()
+    for n in 2 3 4 5 6; do as $n admin "$@" >"said-$n.txt" & jobs+=($!); done
+    for job in "${jobs[@]}"; do wait "$job"; done
+    cat said-2.txt
+}
+all_serve() { for n in "${@:2}"; do eventually shows "$n" "serving $1 of $1"; done; }
+# round NAME NUMBER: lists an auction, bids, closes it, and reads the result.
+round() {
+    five list "$1" auctions.csv --round "$2"
+    "$bulkhead" bidder "$1-shipper" --round "$2" bid terms 0 '{"reserve": 900, "max_transit": 48}' >/dev/null
+    "$bulkhead" bidder "$1-carrier" --round "$2" bid offers 0 '{"linehaul": 500, "fuel": 1, "transit": 9}' >/dev/null
+    five close "$1"
+    timeout 90 "$bulkhead" bidder "$1-carrier" --round "$2" results | grep '"price":900'
+}
+deploy() {
+    five deploy "$repo/examples/lane.bh" --name "$1" --shards 2
+    local parties=()
+    for role in shipper carrier; do
+        parties+=("$role-0=$("$bulkhead" bidder "$1-$role" init --cluster cluster.toml --deployment "$1")")
+    done
+    five admit "$1" "${parties[@]}"
+}
+
+step "Keys and files"
+sites=()
+for n in {0..6}; do
+    sites+=(--operator 127.0.0.1 --key "$("$bulkhead" keygen --out "operator-$n/identity.key")")
+    sites+=(--admin "$("$bulkhead" keygen --out "admin-$n.key")")
+done
+"$bulkhead" configure . --port 17400 "${sites[@]}" >/dev/null
+sed -i.old 's/^folder = "control"/&\nmonitor = "127.0.0.1:17490"/; s/^folder = "worker-0"/&\nmonitor = "127.0.0.1:17491"/' \
+    operator-0/operator.toml
+printf 'shipper,miles\nshipper-0,100\n' >auctions.csv
+
+step "The ceremony waits for all seven"
+for n in {0..5}; do start $n control; start $n 0; done
+eventually shows 0 "waiting for operator-6"
+cat last.txt
+curl -s http://127.0.0.1:17490/ready | grep "not ready"
+start 6 control; start 6 0
+for n in {0..6}; do eventually as $n status; done
+
+step "Deploying, and a first round"
+deploy lane
+all_serve 2 {0..6}
+round lane 0
+as 0 status
+curl -sf http://127.0.0.1:17490/{health,ready} http://127.0.0.1:17491/ready
+eventually sh -c "curl -sf http://127.0.0.1:17490/metrics | grep 'published_rounds{deployment=\"lane\"} 1'"
+curl -sf http://127.0.0.1:17491/metrics | grep '^bulkhead_and_gates_total'
+
+step "Replacing a disk, from a backup of the key alone"
+cp operator-3/identity.key backup.key
+stop 3 control; stop 3 0
+rm -r operator-3/{control,worker-0,identity.key}
+cp backup.key operator-3/identity.key
+start 3 control; start 3 0
+all_serve 2 3
+# With two others down, the round needs the rebuilt operator.
+for n in 0 1; do stop $n control; stop $n 0; done
+round lane 1
+for n in 0 1; do start $n control; start $n 0; done
+all_serve 2 {0..6}
+
+step "Adding a worker, then draining the old one"
+printf '\n[[workers]]\naddress = "127.0.0.1:17450"\nfolder = "worker-1"\n' >>operator-4/operator.toml
+start 4 1
+eventually shows 4 "17450: serving 1 of 1"
+as 4 drain 127.0.0.1:17409
+round lane 2
+as 4 drain 127.0.0.1:17409 --undo
+eventually shows 4 "17409: serving 1 of 1"
+
+step "Losing a worker"
+kill -9 "${pids[4.1]}"; wait "${pids[4.1]}" 2>/dev/null || true; unset "pids[4.1]"
+all_serve 2 4
+
+step "New seeds"
+for n in 0 1 2; do as $n renew; done
+eventually shows 6 "epoch 1, holding the seeds of [0, 1]"
+
+step "Everything is killed at once"
+kill -9 "${pids[@]}"; wait 2>/dev/null
+for n in {0..6}; do start $n control; start $n 0; done
+all_serve 2 {0..6}
+round lane 3
+
+step "A new version of the rule"
+deploy lane-2
+five retire lane
+all_serve 4 {0..6}
+round lane-2 0
+
+step "Evidence"
+as 0 evidence --fetch evidence.json
+echo "The drill is done."
