@@ -48,7 +48,7 @@ round() {
     five list "$1" auctions.csv --round "$2"
     "$bulkhead" bidder "$1-shipper" --round "$2" bid terms 0 '{"reserve": 900, "max_transit": 48}' >/dev/null
     "$bulkhead" bidder "$1-carrier" --round "$2" bid offers 0 '{"linehaul": 500, "fuel": 1, "transit": 9}' >/dev/null
-    five close "$1"
+    five close "$1" --round "$2"
     timeout 90 "$bulkhead" bidder "$1-carrier" --round "$2" results | grep '"price":900'
 }
 deploy() {
@@ -132,4 +132,15 @@ round lane-2 0
 
 step "Evidence"
 as 0 evidence --fetch evidence.json
+if [ -x "$bulkhead-lab" ]; then
+    calm='{"isolated": "Nowhere", "slow": "Nowhere", "delay": {"secs": 0, "nanos": 0}}'
+    echo "{\"conditions\": $calm, \"cheats\": [\"Lie\"]}" >orders.json
+    stop 1 0
+    BULKHEAD_LAB_ORDERS=orders.json bulkhead=$bulkhead-lab start 1 0
+    all_serve 4 1
+    round lane-2 1
+    eventually shows 0 "evidence against operator-1"
+    as 0 evidence --fetch evidence.json
+    "$bulkhead" evidence evidence.json | grep "operator-1 cheated"
+fi
 echo "The drill is done."

@@ -85,7 +85,7 @@ impl Ceremony {
         let held = Holders::including(self.committee, from).count();
         let well_formed = part.contributions.len() == self.shared_with(from).count()
             && part.commitments.as_ref().is_none_or(|commitments| commitments.len() == held);
-        if !well_formed || self.parts.get(&from) == Some(&part) {
+        if !well_formed {
             return false;
         }
         self.parts.insert(from, part);
@@ -134,11 +134,15 @@ impl Ceremony {
         Some(Outcome { nonces: self.committee.operators().map(nonce).collect(), commitments, seeds })
     }
 
-    /// Records our signature on the outcome's digest. The seeds must be on disk, and we sign only once.
-    pub fn signed(&mut self, seeds: HeldSeeds, roster: Roster, digest: Digest, signature: Signature) {
-        self.seeds = Some(seeds);
+    /// Records our signature on the outcome's digest. The seeds must be on disk.
+    pub fn signed(&mut self, roster: Roster, digest: Digest, signature: Signature) {
         self.signed = Some(Signing { roster, digest, signatures: BTreeMap::from([(self.me, signature)]) });
         self.committee.peers(self.me).for_each(|peer| self.take_signature(peer));
+    }
+
+    /// Stops gathering signatures, so that a changed part can lead to another outcome.
+    pub fn reopen(&mut self) {
+        self.signed = None;
     }
 
     fn take_signature(&mut self, peer: OperatorId) {

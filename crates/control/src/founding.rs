@@ -3,14 +3,21 @@
 //! A node with an empty disk cannot tell a new cluster from an old one, and need not. It offers its part in
 //! a ceremony, and peers who have a genesis answer with that. A second one would take their signatures.
 //!
-//! Our draw is saved before it is sent, and our outcome before it is signed, so a crash only delays the
-//! ceremony. We sign one genesis at most, so a disk lost halfway can mean that all must start again.
+//! Our draw is saved before it is sent, and each outcome before it is signed, so a crash only delays the
+//! ceremony. A peer that loses its disk halfway comes back with another draw, and we sign again. More than
+//! one genesis may thus get every signature, and there is no log yet to choose between them. So:
+//!
+//! 1. A node *locks* on the first complete genesis that it signed itself or that t + 1 peers show. It saves
+//!    that, tells all, and signs and locks nothing else.
+//! 2. It *founds* on a genesis once a quorum has locked on it, or t + 1 have founded on it.
+//!
+//! Two quorums share an honest operator, so all who found do so on the same one.
 
 use crate::{
     Error, Seat,
     ceremony::{Ceremony, Draw, Outcome},
     door::{Door, Visit, WorkerLink},
-    message::Message,
+    message::{Message, Part},
     vault::Vault,
 };
 use bulkhead_primitives::{OperatorId, Statement, codec};
@@ -18,7 +25,19 @@ use bulkhead_protocol::{
     admin::{Reply, Request, Status},
     genesis::{Genesis, Unanimous},
 };
+use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+
+/// We keep the seeds of all that we sign. A cheater who uses these up has only held up the ceremony.
+const OUTCOMES_MAX: usize = 64;
+
+/// Our side of the first ceremony, as the vault keeps it.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Progress {
+    draw: Draw,
+    signed: Vec<Outcome>,
+    locked: Option<Unanimous<Genesis>>,
+}
 
 pub(crate) struct Founded {
     pub genesis: Unanimous<Genesis>,
@@ -38,124 +57,189 @@ pub(crate) async fn found(seat: &Seat, vault: &mut Vault, door: &mut Door) -> Re
         return Ok(Founded { genesis, first_life: false, workers: BTreeMap::new() });
     }
     let drew = vault.contents.founding.is_none();
-    let new_draw = || (Draw::new(seat.committee, seat.me, &mut seat.host.rng()), None);
-    let (draw, signed) = vault.contents.founding.get_or_insert_with(new_draw).clone();
-    vault.save().await?;
-    let ceremony = Ceremony::new(seat.committee, seat.me, 0, draw);
+    let progress = vault.contents.founding.clone().unwrap_or_else(|| Progress {
+        draw: Draw::new(seat.committee, seat.me, &mut seat.host.rng()),
+        signed: Vec::new(),
+        locked: None,
+    });
+    let ceremony = Ceremony::new(seat.committee, seat.me, 0, progress.draw.clone());
     let (reports, workers) = Default::default();
-    let mut founding = Founding { seat, door, ceremony, signed: None, reports, workers };
-    if let Some(outcome) = signed {
-        founding.sign(outcome);
-    }
-    let genesis = founding.run(vault).await?;
-    let took_part = founding.signed.as_ref() == Some(&genesis.statement);
-    let outcome = vault.contents.founding.take().and_then(|(_, outcome)| outcome).filter(|_| took_part);
-    vault.contents.seeds.extend(outcome.map(|outcome| (0, outcome.seeds)));
+    let mut founding = Founding { seat, door, vault, progress, ceremony, signing: None, reports, workers };
+    founding.save().await?;
+    let genesis = founding.run().await?;
+    let seeds = founding.progress.outcome_of(&genesis.statement).map(|outcome| outcome.seeds.clone());
+    let (workers, took_part) = (founding.workers, seeds.is_some());
+    vault.contents.founding = None;
+    vault.contents.seeds.extend(seeds.map(|seeds| (0, seeds)));
     vault.contents.rebuilding = !took_part;
     vault.contents.genesis = Some(genesis.clone());
     vault.save().await?;
-    founding.door.broadcast(&Message::Founded(genesis.clone()));
+    door.broadcast(&Message::Founded(genesis.clone()));
     let path = if took_part { "founded" } else { "control-disk-empty" };
     tracing::info!(path, genesis = %genesis.statement.id(), "has a genesis");
-    Ok(Founded { genesis, first_life: drew && took_part, workers: founding.workers })
+    Ok(Founded { genesis, first_life: drew && took_part, workers })
+}
+
+impl Progress {
+    fn outcome_of(&self, genesis: &Genesis) -> Option<&Outcome> {
+        self.signed
+            .iter()
+            .find(|outcome| outcome.nonces == genesis.nonces && outcome.commitments == genesis.seeds)
+    }
 }
 
 struct Founding<'a> {
     seat: &'a Seat,
     door: &'a mut Door,
+    vault: &'a mut Vault,
+    progress: Progress,
     ceremony: Ceremony,
-    signed: Option<Genesis>,
-    /// The genesis that each peer says it has.
-    reports: BTreeMap<OperatorId, Unanimous<Genesis>>,
+    /// The genesis for which the ceremony is gathering signatures.
+    signing: Option<Genesis>,
+    reports: BTreeMap<OperatorId, Report>,
     workers: BTreeMap<String, WorkerLink>,
 }
 
+/// The genesis on which a peer has locked.
+struct Report {
+    genesis: Unanimous<Genesis>,
+    has_founded: bool,
+}
+
 impl Founding<'_> {
-    async fn run(&mut self, vault: &mut Vault) -> Result<Unanimous<Genesis>, Error> {
+    async fn run(&mut self) -> Result<Unanimous<Genesis>, Error> {
         let mut beat = self.seat.host.sleep(self.seat.pulse());
         loop {
             tokio::select! {
                 biased;
                 () = &mut beat => {
                     beat = self.seat.host.sleep(self.seat.pulse());
-                    self.offer(self.seat.peers());
+                    self.tell(self.seat.peers());
                     self.seat.status.send_replace(self.status());
                 }
                 visit = self.door.next() => self.receive(visit),
             }
-            if let (Some(outcome), Some((_, signed))) =
-                (self.ceremony.outcome(), &mut vault.contents.founding)
-            {
-                *signed = Some(outcome.clone());
-                vault.save().await?;
-                self.sign(outcome);
+            if self.progress.locked.is_none() {
+                self.sign().await?;
+                self.lock().await?;
             }
-            if let Some(genesis) = self.genesis() {
-                return Ok(genesis);
+            if let Some(genesis) = self.settled() {
+                return Ok(genesis.clone());
             }
         }
     }
 
+    async fn save(&mut self) -> Result<(), Error> {
+        self.vault.contents.founding = Some(self.progress.clone());
+        self.vault.save().await
+    }
+
     fn receive(&mut self, visit: Visit) {
         match visit {
-            Visit::Connected(peer) => self.offer([peer]),
+            Visit::Connected(peer) => self.tell([peer]),
             Visit::Peer(from, message) => match *message {
-                Message::Founding(part) if self.ceremony.hear(from, part.clone()) => {
-                    self.offer(self.seat.peers())
-                }
-                Message::Founded(genesis) if self.is_sound(&genesis) => {
-                    drop(self.reports.insert(from, genesis))
-                }
+                Message::Founding(part) => self.hear_part(from, part),
+                Message::Locked(genesis) => self.hear_report(from, Report { genesis, has_founded: false }),
+                Message::Founded(genesis) => self.hear_report(from, Report { genesis, has_founded: true }),
                 _ => {}
             },
             Visit::Admin(Request::Status, admin) => {
-                admin.send(codec::encode(&Reply::Status(self.status().into())));
+                _ = admin.send(codec::encode(&Reply::Status(self.status().into())))
             }
-            Visit::Worker(link) => drop(self.workers.insert(link.address.clone(), link)),
+            Visit::Worker(link) => _ = self.workers.insert(link.address.clone(), link),
             Visit::Report(number, None) => self.workers.retain(|_, link| link.number != number),
             Visit::Admin(..) | Visit::Report(..) => {}
         }
     }
 
-    fn offer(&self, peers: impl IntoIterator<Item = OperatorId>) {
-        peers
-            .into_iter()
-            .for_each(|peer| self.door.send(peer, &Message::Founding(self.ceremony.part_for(peer))));
+    fn hear_part(&mut self, from: OperatorId, part: Part) {
+        if self.signing.take_if(|genesis| genesis.nonces[from.index()] != part.nonce).is_some() {
+            tracing::info!(path = "founding-again", %from, "a peer has drawn afresh");
+            self.ceremony.reopen();
+        }
+        if self.ceremony.hear(from, part) {
+            self.tell(self.seat.peers());
+        }
     }
 
-    fn sign(&mut self, Outcome { nonces, commitments, seeds }: Outcome) {
-        let genesis = Genesis { keys: self.seat.config.cluster.keys(), nonces, seeds: commitments };
+    fn hear_report(&mut self, from: OperatorId, report: Report) {
+        let Report { genesis, .. } = &report;
+        if genesis.statement.keys == self.seat.config.cluster.keys()
+            && genesis.statement.roster().is_some_and(|roster| genesis.verify(&roster))
+        {
+            self.reports.insert(from, report);
+        }
+    }
+
+    fn tell(&self, peers: impl IntoIterator<Item = OperatorId>) {
+        for peer in peers {
+            let locked = self.progress.locked.clone().map(Message::Locked);
+            self.door.send(peer, &locked.unwrap_or_else(|| Message::Founding(self.ceremony.part_for(peer))));
+        }
+    }
+
+    async fn sign(&mut self) -> Result<(), Error> {
+        let Some(outcome) = self.ceremony.outcome() else { return Ok(()) };
+        let keys = self.seat.config.cluster.keys();
+        let genesis = Genesis { keys, nonces: outcome.nonces.clone(), seeds: outcome.commitments.clone() };
+        if self.progress.outcome_of(&genesis).is_none() {
+            if self.progress.signed.len() == OUTCOMES_MAX {
+                return Ok(());
+            }
+            self.progress.signed.push(outcome);
+            self.save().await?;
+        }
         let roster = genesis.roster().expect("the keys were checked at the start");
         let digest = genesis.digest(roster.genesis());
-        self.ceremony.signed(seeds, roster, digest, self.seat.key.sign(&digest));
-        self.signed = Some(genesis);
-        self.offer(self.seat.peers());
-    }
-
-    fn is_sound(&self, genesis: &Unanimous<Genesis>) -> bool {
-        genesis.statement.keys == self.seat.config.cluster.keys()
-            && genesis.statement.roster().is_some_and(|roster| genesis.verify(&roster))
+        self.ceremony.signed(roster, digest, self.seat.key.sign(&digest));
+        self.signing = Some(genesis);
+        self.tell(self.seat.peers());
+        Ok(())
     }
 
     /// One that we do not remember signing may be that of an earlier cluster with the same keys, so it takes
     /// more witnesses than can be cheaters.
-    fn genesis(&self) -> Option<Unanimous<Genesis>> {
-        if let (Some(statement), Some(signatures)) = (&self.signed, self.ceremony.signatures()) {
-            return Some(Unanimous { statement: statement.clone(), signatures });
-        }
-        let witnesses =
-            |genesis: &Genesis| self.reports.values().filter(|other| other.statement == *genesis).count();
-        let believed = |Unanimous { statement, .. }: &&Unanimous<Genesis>| {
-            self.signed.as_ref() == Some(statement) || witnesses(statement) >= self.seat.committee.witnesses()
+    async fn lock(&mut self) -> Result<(), Error> {
+        let is_credible = |Unanimous { statement, .. }: &&Unanimous<Genesis>| {
+            self.progress.outcome_of(statement).is_some()
+                || self.backers(statement).count() >= self.seat.committee.witnesses()
         };
-        self.reports.values().find(believed).cloned()
+        let shown = self.reports.values().map(|report| &report.genesis).find(is_credible).cloned();
+        let complete = self.signing.clone().zip(self.ceremony.signatures());
+        self.progress.locked =
+            shown.or(complete.map(|(statement, signatures)| Unanimous { statement, signatures }));
+        if self.progress.locked.is_some() {
+            self.save().await?;
+            self.tell(self.seat.peers());
+        }
+        Ok(())
+    }
+
+    fn backers(&self, genesis: &Genesis) -> impl Iterator<Item = &Report> {
+        self.reports.values().filter(move |report| report.genesis.statement == *genesis)
+    }
+
+    fn settled(&self) -> Option<&Unanimous<Genesis>> {
+        let (committee, ours) = (self.seat.committee, self.progress.locked.as_ref());
+        self.reports.values().map(|report| &report.genesis).find(|Unanimous { statement, .. }| {
+            let locks = self.backers(statement).count()
+                + usize::from(ours.is_some_and(|ours| ours.statement == *statement));
+            locks >= committee.quorum()
+                || self.backers(statement).filter(|report| report.has_founded).count()
+                    >= committee.witnesses()
+        })
     }
 
     fn status(&self) -> Status {
-        Status {
-            operator: Some(self.seat.me),
-            ceremony_awaits: Some(self.ceremony.awaited()),
-            ..Status::default()
-        }
+        let awaited = match &self.progress.locked {
+            Some(ours) => {
+                let agrees = |peer: &OperatorId| {
+                    self.reports.get(peer).is_some_and(|report| report.genesis.statement == ours.statement)
+                };
+                self.seat.peers().filter(|peer| !agrees(peer)).collect()
+            }
+            None => self.ceremony.awaited(),
+        };
+        Status { operator: Some(self.seat.me), ceremony_awaits: Some(awaited), ..Status::default() }
     }
 }

@@ -25,8 +25,9 @@ pub enum Greeting {
 /// May hold seeds, so it cannot be printed.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Message {
-    /// For the first ceremony. A node that is past it answers with `Founded`.
+    /// For the first ceremony. A node that is past it answers this and `Locked` with `Founded`.
     Founding(Part),
+    Locked(Unanimous<Genesis>),
     Founded(Unanimous<Genesis>),
     /// For a later ceremony, which `attempt` names.
     Renewing {
@@ -59,7 +60,9 @@ impl Message {
     /// lost. What a cheater can provoke from an honest peer never shares a ration with that peer's results.
     pub(crate) fn ration(&self) -> (&'static str, usize) {
         match self {
-            Self::Founding(_) | Self::Founded(_) | Self::Renewing { .. } => ("ceremony", 32),
+            Self::Founding(_) | Self::Locked(_) | Self::Founded(_) | Self::Renewing { .. } => {
+                ("ceremony", 32)
+            }
             Self::WantSeeds(_) | Self::Seeds { .. } => ("seeds", 32),
             Self::Approvals(_) => ("approvals", 256),
             Self::Cleared(_) => ("shards", 1024),

@@ -4,7 +4,8 @@
 
 use crate::{
     Error,
-    ceremony::{Draw, HeldSeeds, Outcome},
+    ceremony::HeldSeeds,
+    founding::Progress,
     placement::{Layout, Post},
 };
 use bulkhead_host::Host;
@@ -20,8 +21,8 @@ const PREFIX: &str = "vault-";
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Contents {
-    /// Our side of the first ceremony, while it lasts: what we drew, and then what we signed.
-    pub founding: Option<(Draw, Option<Outcome>)>,
+    /// While the first ceremony lasts.
+    pub founding: Option<Progress>,
     pub genesis: Option<Unanimous<Genesis>>,
     /// For the epoch after the log's, those of the ceremony that we last signed.
     pub seeds: BTreeMap<Epoch, HeldSeeds>,

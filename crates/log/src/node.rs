@@ -18,7 +18,7 @@ use crate::{
     pool::Pool,
     shelf::{Keep, Shelf},
 };
-use bulkhead_host::{Host, Inbox, Mesh, Ration, Task};
+use bulkhead_host::{DiskError, Host, Inbox, Mesh, Ration, Task};
 use bulkhead_primitives::{Digest, OperatorId, Time, codec};
 use bytes::Bytes;
 use std::{
@@ -51,6 +51,7 @@ pub(crate) struct Node {
     disk: Disk,
     /// The host on which the engine keeps its votes.
     votes: Host,
+    votes_failed: mpsc::UnboundedReceiver<DiskError>,
     memory: Memory,
     forgot_votes: bool,
     /// We vote as soon as the archive has synced this view.
@@ -109,10 +110,16 @@ impl Node {
         let tip = chain.tip().view;
         let (shelf, candidates) = Shelf::open(host, tip).await?;
         candidates.into_iter().for_each(|block| chain.add_candidate(block.place(), block));
-        let votes = store::open(host).await?;
+        let (votes, mut votes_failed) = store::open(host).await?;
+        let memory = tokio::select! {
+            biased;
+            Some(error) = votes_failed.recv() => return Err(error.into()),
+            memory = Memory::read(&votes, &rules, tip) => memory?,
+        };
         Ok(Self {
             host: host.clone(),
-            memory: Memory::read(&votes, &rules, tip).await?,
+            memory,
+            votes_failed,
             votes,
             disk: Disk::start(host, &config, archive, shelf, tip),
             peers: Peers::new(committee, config.me, config.timing),
@@ -149,6 +156,7 @@ impl Node {
             tokio::select! {
                 biased;
                 outcome = &mut self.disk.task => return outcome.and(Err(Error::Stopped)),
+                Some(error) = self.votes_failed.recv() => return Err(error.into()),
                 call = next_call(&mut self.engine) => self.serve(call?),
                 Some(command) = commands.recv() => self.obey(command),
                 Ok(()) = self.disk.archived.changed(), if self.vote_from.is_some() => {}

@@ -87,8 +87,16 @@ enum Action {
         #[arg(long)]
         round: Option<u64>,
     },
-    /// Close the earliest open window now
-    Close { deployment: String },
+    /// Close a window now
+    Close {
+        deployment: String,
+        /// Separate administrators must give it, or a late one would close the next window too
+        /// [default: the earliest window that is open]
+        #[arg(long)]
+        round: Option<u64>,
+        #[arg(long, default_value_t = 0, requires = "round")]
+        stage: u8,
+    },
     /// Make the rounds that are open the last
     Retire { deployment: String },
 }
@@ -175,8 +183,11 @@ impl Office {
                 self.enact(Change::Reschedule { deployment: deployment.id, schedule }).await?;
                 Ok("rescheduled".into())
             }
-            Action::Close { deployment } => {
-                let window @ Window { round, stage, .. } = self.find(&deployment).await?.0.first_open();
+            Action::Close { deployment, round, stage } => {
+                ensure!(self.is_alone || round.is_some(), "give --round, the same as the others do");
+                let open = self.find(&deployment).await?.0.first_open();
+                let window @ Window { round, stage, .. } =
+                    round.map_or(open, |round| Window { round, stage, ..open });
                 self.admin.close(window).await;
                 Ok(format!("closing round {round}, stage {stage}"))
             }

@@ -37,7 +37,7 @@ pub fn run(Arguments { worker: address, undo, operators }: Arguments) -> Result<
         if said.replace(left) != Some(left) {
             let has_sibling = workers.iter().any(|worker| worker.alive && !worker.draining);
             eprintln!(
-                "{left} shards to go{}",
+                "shards to go: {left}{}",
                 if has_sibling { "" } else { "; start another worker to take them" }
             );
         }

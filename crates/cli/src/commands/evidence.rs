@@ -50,7 +50,8 @@ pub fn run(Arguments { file, fetch, cluster: cluster_file, admins }: Arguments) 
         let admin = Admin::new(&host, &cluster, admins.read(&cluster_file, &cluster)?)?;
         let record = runtime.block_on(host.timeout(PATIENCE, PublicRecord::fetch_log(&admin, 0)));
         let dossier = extract(record.context("the operators do not answer")??)?;
-        std::fs::write(&file, serde_json::to_vec(&dossier)?).with_context(|| format!("cannot write {}", file.display()))?;
+        std::fs::write(&file, serde_json::to_vec(&dossier)?)
+            .with_context(|| format!("cannot write {}", file.display()))?;
     }
     check(&file, &cluster)
 }
@@ -62,15 +63,18 @@ fn extract(record: PublicRecord) -> Result<Dossier> {
         Entry::Evidence(evidence) => Some((evidence.check(&roster)?, *evidence)),
         _ => None,
     };
-    let entries = record.log.iter().flat_map(|blocks| blocks.entries()).filter_map(|entry| codec::decode(entry).ok());
+    let entries =
+        record.log.iter().flat_map(|blocks| blocks.entries()).filter_map(|entry| codec::decode(entry).ok());
     let evidence: BTreeMap<_, _> = entries.filter_map(proven).collect();
     Ok(Dossier { genesis: record.genesis, evidence: evidence.into_values().collect() })
 }
 
 fn check(file: &Path, cluster: &Cluster) -> Result<()> {
     let dossier = serde_json::from_str(&files::read_text(file)?);
-    let Dossier { genesis, evidence } = dossier.with_context(|| format!("{} is not a file of evidence", file.display()))?;
-    let roster = genesis.statement.roster().filter(|roster| roster.keys() == cluster.keys() && genesis.verify(roster));
+    let Dossier { genesis, evidence } =
+        dossier.with_context(|| format!("{} is not a file of evidence", file.display()))?;
+    let roster =
+        genesis.statement.roster().filter(|roster| roster.keys() == cluster.keys() && genesis.verify(roster));
     let roster = roster.context("the evidence is not about this cluster")?;
     let mut out = std::io::stdout().lock();
     for piece in &evidence {

@@ -18,6 +18,10 @@ pub fn run(Arguments { operators }: Arguments) -> Result<()> {
         operators.ask(&Request::Status)?.into_values().flatten().map(|status| status.epoch).collect();
     epochs.sort_unstable();
     let epoch = epochs[epochs.len() / 2].saturating_add(1);
-    let callers = operators.ask(&Request::Renew { epoch })?.into_values().flatten().count();
-    Ok(writeln!(std::io::stdout(), "called for epoch {epoch} at {callers} operators")?)
+    for (operator, _) in
+        operators.ask(&Request::Renew { epoch })?.iter().filter(|(_, answer)| answer.is_some())
+    {
+        writeln!(std::io::stdout(), "{operator} calls for epoch {epoch}")?;
+    }
+    Ok(())
 }

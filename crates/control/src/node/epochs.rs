@@ -117,12 +117,12 @@ impl Node {
         changed |= renewal.ceremony.hear(from, part);
         if let Some(outcome) = renewal.ceremony.outcome() {
             let (epoch, roster) = (self.ledger.epoch() + 1, self.ledger.roster().clone());
-            self.vault.contents.seeds.insert(epoch, outcome.seeds.clone());
+            self.vault.contents.seeds.insert(epoch, outcome.seeds);
             self.vault.save().await?;
             let statement =
                 NewEpoch { epoch, lives: self.ledger.control_lives(), seeds: outcome.commitments };
             let digest = statement.digest(roster.genesis());
-            renewal.ceremony.signed(outcome.seeds, roster, digest, self.seat.key.sign(&digest));
+            renewal.ceremony.signed(roster, digest, self.seat.key.sign(&digest));
             (renewal.signed, changed) = (Some(statement), true);
         }
         if let Some(signatures) = renewal.ceremony.signatures()

@@ -150,7 +150,9 @@ impl Node {
 
     async fn hear(&mut self, from: OperatorId, message: Message) -> Result<(), Error> {
         match message {
-            Message::Founding(_) => self.door.send(from, &Message::Founded(self.genesis.clone())),
+            Message::Founding(_) | Message::Locked(_) => {
+                self.door.send(from, &Message::Founded(self.genesis.clone()))
+            }
             Message::Founded(_) => {}
             Message::Renewing { attempt, part } => self.hear_renewal(from, attempt, part).await?,
             Message::WantSeeds(epoch) => self.lend_seeds(from, epoch),

@@ -1,4 +1,5 @@
 use crate::{cluster::ALL, simulate};
+use bulkhead_control::Error;
 use bulkhead_protocol::admin::Phase;
 use bulkhead_simulator::Weather;
 use rand::{RngExt, seq::SliceRandom};
@@ -22,6 +23,20 @@ fn an_empty_disk_gets_everything_back_and_is_then_needed() {
         cluster.clear(&ALL[2..], 70).await;
         assert!(cluster.told(6, 0, |told| told.seeds == seeds && told.shards.values().all(|fresh| !fresh)));
         assert_eq!(cluster.took("control-grace"), 0);
+    });
+}
+
+#[test]
+fn a_full_disk_stops_the_node_with_an_error_and_it_comes_back() {
+    simulate(3, async |cluster| {
+        cluster.start().await;
+        cluster.control(0).set_disk_full(true);
+        cluster.clear(&ALL[1..], 0).await;
+        let failure = cluster.failures.lock().pop();
+        assert!(matches!(failure, Some(Error::Log(bulkhead_log::Error::Disk(_)))), "{failure:?}");
+        cluster.control(0).set_disk_full(false);
+        cluster.boot(0);
+        cluster.clear(&ALL, 1).await;
     });
 }
 

@@ -48,6 +48,23 @@ fn the_ceremony_outlasts_crashes_at_any_moment() {
 }
 
 #[test]
+fn the_ceremony_outlasts_two_disks_lost_at_any_moment() {
+    simulate(60, async |cluster| {
+        let mut random = cluster.world.rng();
+        ALL.into_iter().for_each(|operator| cluster.boot(operator));
+        for operator in [random.random_range(0..7), random.random_range(0..7)] {
+            cluster.world.sleep(Duration::from_millis(random.random_range(0..60))).await;
+            cluster.control(operator).wipe();
+            cluster.boot(operator);
+        }
+        cluster.ready(&ALL).await;
+        assert!(
+            ALL.into_iter().all(|operator| cluster.status(operator).genesis == cluster.status(0).genesis)
+        );
+    });
+}
+
+#[test]
 fn the_status_says_who_holds_up_the_ceremony() {
     simulate(1, async |cluster| {
         (0..6).for_each(|operator| cluster.boot(operator));

@@ -14,7 +14,7 @@ use bulkhead_primitives::codec;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, io, sync::Arc};
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, mpsc};
 
 const PREFIX: &str = "log-votes-";
 /// A journal of this size, some hundreds of views, is replaced by one that starts with what is left.
@@ -50,6 +50,7 @@ struct State {
     generation: u64,
     journal: Journal,
     journal_bytes: usize,
+    failures: mpsc::UnboundedSender<DiskError>,
 }
 
 struct Handle {
@@ -61,8 +62,8 @@ fn journal_name(generation: u64) -> String {
     format!("{PREFIX}{generation:020}")
 }
 
-/// `host`, with the store for its disk.
-pub(crate) async fn open(host: &Host) -> Result<Host, Error> {
+/// `host`, with the store for its disk, and where that disk's failure is reported.
+pub(crate) async fn open(host: &Host) -> Result<(Host, mpsc::UnboundedReceiver<DiskError>), Error> {
     let names = host.journals().await?;
     let old: Vec<u64> = names.iter().filter_map(|name| name.strip_prefix(PREFIX)?.parse().ok()).collect();
     let mut files = Files::new();
@@ -75,8 +76,10 @@ pub(crate) async fn open(host: &Host) -> Result<Host, Error> {
     }
     let generation = old.last().map_or(0, |last| last + 1);
     let journal = start_journal(host, generation, &files, &old).await?;
-    let state = State { host: host.clone(), files, generation, journal, journal_bytes: 0 };
-    Ok(Host::new(Backends { disk: Arc::new(Store(Arc::new(state.into()))), ..host.backends().clone() }))
+    let (failures, failed) = mpsc::unbounded_channel();
+    let state = State { host: host.clone(), files, generation, journal, journal_bytes: 0, failures };
+    let disk = Arc::new(Store(Arc::new(state.into())));
+    Ok((Host::new(Backends { disk, ..host.backends().clone() }), failed))
 }
 
 async fn start_journal(
@@ -117,13 +120,22 @@ impl State {
         change.apply(&mut self.files);
     }
 
+    /// The engine would panic at an error, so it never hears of one: it waits here until it is dropped.
     async fn sync(&mut self) -> io::Result<()> {
-        if self.journal_bytes < JOURNAL_BYTES_MAX {
-            return self.journal.sync().await.map_err(io::Error::other);
+        if let Err(error) = self.flush().await {
+            self.failures.send(error).ok();
+            std::future::pending::<()>().await;
         }
-        let journal = start_journal(&self.host, self.generation + 1, &self.files, &[self.generation]).await;
-        (self.journal, self.generation, self.journal_bytes) =
-            (journal.map_err(io::Error::other)?, self.generation + 1, 0);
+        Ok(())
+    }
+
+    async fn flush(&mut self) -> Result<(), DiskError> {
+        if self.journal_bytes < JOURNAL_BYTES_MAX {
+            return self.journal.sync().await;
+        }
+        self.journal =
+            start_journal(&self.host, self.generation + 1, &self.files, &[self.generation]).await?;
+        (self.generation, self.journal_bytes) = (self.generation + 1, 0);
         Ok(())
     }
 }
@@ -200,7 +212,7 @@ mod tests {
         Simulation::new(0).run(async |world| {
             let (machine, page) = (world.machine("a"), |turn: u8| vec![turn; 100_000]);
             for boot in 0..3 {
-                let disk = open(&machine.boot()).await.unwrap().backends().disk.clone();
+                let disk = open(&machine.boot()).await.unwrap().0.backends().disk.clone();
                 let (file, length) = disk.open("", "view").await.unwrap();
                 assert_eq!(
                     file.read(0, length as usize).await.unwrap(),
