@@ -8,7 +8,7 @@ use crate::{
 use bulkhead_joint::wire::{Message, Part};
 use bulkhead_primitives::{Committee::Seven, OperatorId, Signature};
 use bulkhead_sharing::Large;
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 /// Who is accused after a run in which the five honest operators finished.
 fn accused_after(
@@ -101,6 +101,26 @@ fn products_that_differ_from_the_proved_ones_are_not_used() {
             *message.bulk_mut()? = spoilt?;
         }
         Some(message)
+    });
+    assert_eq!(accused, NOBODY);
+}
+
+#[test]
+fn products_sent_after_a_true_claim_do_not_take_its_place() {
+    let mut false_products = BTreeMap::new();
+    let accused = accused_after(move |cluster, from, to, message| match &message {
+        Message::Block { part: Part::Products { .. }, .. } => None,
+        &Message::Block { stream, index, part: Part::Claim { ref products, .. } } => {
+            let plain = Message::Block { stream, index, part: Part::Products { products: products.clone() } };
+            false_products.insert((from, stream, index), cluster.spoil(from, plain));
+            Some(message)
+        }
+        // These arrive once the claim has been answered, and before it is upheld.
+        &Message::Block { stream, index, part: Part::Answers(_) } => {
+            cluster.post(from, to, &false_products[&(from, stream, index)]);
+            Some(message)
+        }
+        _ => Some(message),
     });
     assert_eq!(accused, NOBODY);
 }
