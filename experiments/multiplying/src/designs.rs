@@ -53,7 +53,8 @@ fn cross(p: Slab, q: Slab, x: &Trio, y: &Trio, d: Slab) -> Trio {
 
 impl Run {
     pub fn new(operator: Arc<Operator>, arguments: Arguments, round: u64, stream: u8) -> Self {
-        let (shard, shape) = (Window { round, ..Window::first(0) }.shard(0), Shape::new(1, BLOCK_DOUBLINGS).unwrap());
+        let (shard, shape) =
+            (Window { round, ..Window::first(0) }.shard(0), Shape::new(1, BLOCK_DOUBLINGS).unwrap());
         let name = BlockName { shard, epoch: 0, shape, stream, index: 0 };
         let streams = Arc::new(operator.seeds.streams(&Label::Triples { block: name }));
         Self { operator, arguments, name, streams, width: 1 << arguments.width_doublings }
@@ -71,33 +72,62 @@ impl Run {
     }
 
     fn wire(&self, tape: u8, layer: usize, public: &[Slab]) -> Vec<Trio> {
-        self.masks(tape, layer).into_iter().zip(public).map(|(mask, &public)| plus_bits(mask, public)).collect()
+        self.masks(tape, layer)
+            .into_iter()
+            .zip(public)
+            .map(|(mask, &public)| plus_bits(mask, public))
+            .collect()
     }
 
-    fn block(&self, shape: Shape, index: usize, [a, b, r]: [Tape; 3], period: usize, public: Option<[Vec<Slab>; 2]>) -> Block {
-        let (name, start) = (BlockName { shape, index: index as u32, ..self.name }, index * shape.block_groups());
+    fn block(
+        &self,
+        shape: Shape,
+        index: usize,
+        [a, b, r]: [Tape; 3],
+        period: usize,
+        public: Option<[Vec<Slab>; 2]>,
+    ) -> Block {
+        let (name, start) =
+            (BlockName { shape, index: index as u32, ..self.name }, index * shape.block_groups());
         let tapes = [a, b, r, Tape(U, start), Tape(V, start)];
-        Block { name, seeds: self.operator.seeds.clone(), streams: self.streams.clone(), tapes, period, public }
+        Block {
+            name,
+            seeds: self.operator.seeds.clone(),
+            streams: self.streams.clone(),
+            tapes,
+            period,
+            public,
+        }
     }
 
     /// The corrections of all that can be made ahead, block by block.
     pub fn prepare(&self) -> impl Stream<Item = Vec<Slab>> + use<> {
         let groups = self.name.shape.block_groups();
-        let blocks = if self.arguments.design == Design::Direct { 0 } else { (self.arguments.layers * self.width).div_ceil(groups) };
+        let blocks = if self.arguments.design == Design::Direct {
+            0
+        } else {
+            (self.arguments.layers * self.width).div_ceil(groups)
+        };
         let run = self.clone();
         let make = move |index: usize| {
             let (start, shape, operator) = (index * groups, run.name.shape, run.operator.clone());
             let block = match run.arguments.design {
-                Design::Masks => run.block(shape, index, [Tape(X, start), Tape(Y, 0), Tape(R, start)], run.width, None),
+                Design::Masks => {
+                    run.block(shape, index, [Tape(X, start), Tape(Y, 0), Tape(R, start)], run.width, None)
+                }
                 _ => run.block(shape, index, [Tape(A, start), Tape(B, start), Tape(R, start)], groups, None),
             };
-            run.operator.host.spawn_heavy(async move { operator.corrections(block.name.shard.window.round, &block).await })
+            run.operator
+                .host
+                .spawn_heavy(async move { operator.corrections(block.name.shard.window.round, &block).await })
         };
         futures::stream::iter(0..blocks).map(make).buffered(BLOCKS_IN_FLIGHT)
     }
 
     async fn open(&self, how: Opening, layer: usize, shares: &[Slab]) -> Vec<Slab> {
-        self.operator.open(how, (self.name.shard.window.round, self.name.stream, 2, layer as u32), shares).await
+        self.operator
+            .open(how, (self.name.shard.window.round, self.name.stream, 2, layer as u32), shares)
+            .await
     }
 
     /// Runs the circuit, and checks its last group against the opened inputs.
@@ -113,14 +143,19 @@ impl Run {
             }
             match self.arguments.design {
                 Design::Triples => self.by_triples(layer, &corrections[offset..], &mut x, &y).await,
-                Design::Masks => x_public = self.by_masks(layer, &corrections[offset..], &x_public, &mut x_masks, &y_masks).await,
+                Design::Masks => {
+                    x_public =
+                        self.by_masks(layer, &corrections[offset..], &x_public, &mut x_masks, &y_masks).await
+                }
                 Design::Direct => x_public = self.directly(layer, [x_public, inputs.clone()]).await,
             }
         }
         if self.arguments.design != Design::Triples {
             x = self.wire(X, layers, &x_public);
         }
-        let ends = self.open(Opening::AllToAll, layers, &[&first, &y, &x].map(|wire| Slab::pack(wire[width - 1]))).await;
+        let ends = self
+            .open(Opening::AllToAll, layers, &[&first, &y, &x].map(|wire| Slab::pack(wire[width - 1])))
+            .await;
         let expected = Slab(std::array::from_fn(|line| ends[0].0[line] & ends[1].0[line]));
         assert!((expected + ends[2]).is_zero() && !expected.is_zero());
     }
@@ -144,7 +179,13 @@ impl Run {
             || {
                 let mut draw = Draw::EMPTY;
                 for group in 0..self.width {
-                    let linear = cross(opened[2 * group], opened[2 * group + 1], &x[group], &y[group], corrections[group]);
+                    let linear = cross(
+                        opened[2 * group],
+                        opened[2 * group + 1],
+                        &x[group],
+                        &y[group],
+                        corrections[group],
+                    );
                     x[group] = add(linear, self.share(R, start + group, &mut draw));
                 }
             },
@@ -152,7 +193,14 @@ impl Run {
     }
 
     /// One opening of degree 2. A wire is public bits plus a mask, and the masks' products were prepared.
-    async fn by_masks(&self, layer: usize, corrections: &[Slab], public: &[Slab], x: &mut [Trio], y: &[Trio]) -> Vec<Slab> {
+    async fn by_masks(
+        &self,
+        layer: usize,
+        corrections: &[Slab],
+        public: &[Slab],
+        x: &mut [Trio],
+        y: &[Trio],
+    ) -> Vec<Slab> {
         let (start, mut masked) = (layer * self.width, Vec::with_capacity(self.width));
         vectorised(
             #[inline(always)]
@@ -161,7 +209,10 @@ impl Run {
                 for group in 0..self.width {
                     let linear = cross(public[group], PUBLIC_INPUT, &x[group], &y[group], corrections[group]);
                     x[group] = self.share(X, start + self.width + group, &mut draw);
-                    masked.push(Slab::pack(add(add(linear, x[group]), self.share(R, start + group, &mut draw))));
+                    masked.push(Slab::pack(add(
+                        add(linear, x[group]),
+                        self.share(R, start + group, &mut draw),
+                    )));
                 }
             },
         );
@@ -171,7 +222,13 @@ impl Run {
     /// One opening of degree 4, of the wires' own product, which must be checked before it is used.
     async fn directly(&self, layer: usize, public: [Vec<Slab>; 2]) -> Vec<Slab> {
         let (start, shape) = (layer * self.width, Shape::new(1, self.arguments.width_doublings).unwrap());
-        let block = self.block(shape, layer, [Tape(X, start), Tape(Y, 0), Tape(X, start + self.width)], self.width, Some(public));
+        let block = self.block(
+            shape,
+            layer,
+            [Tape(X, start), Tape(Y, 0), Tape(X, start + self.width)],
+            self.width,
+            Some(public),
+        );
         self.operator.corrections(self.name.shard.window.round, &block).await
     }
 }

@@ -49,17 +49,25 @@ impl Operator {
             let products = block.products_and(|_| {});
             self.network.mesh.broadcast(frame(topic(0), &[&products]));
             let letters = self.network.gather(topic(0), 6).await;
-            return opening::interpolate(Seven, 4, 7, &points((self.me(), &products), &letters, 0)).unwrap().slabs().to_vec();
+            return opening::interpolate(Seven, 4, 7, &points((self.me(), &products), &letters, 0))
+                .unwrap()
+                .slabs()
+                .to_vec();
         }
         let (products, claim) = block.prove();
         let claim = codec::encode(&Signed::new(claim, &self.roster, self.me(), &self.key));
         self.network.mesh.broadcast(frame(topic(0), &[&claim, &products]));
         let letters = self.network.gather(topic(0), 4).await;
         let points = points((self.me(), &products), &letters, claim.len());
-        let claims: Vec<Signed<Claim>> = letters.iter().map(|(_, bytes)| codec::decode(&bytes[..claim.len()]).unwrap()).collect();
-        let checked = claims.iter().zip(&points[1..]).map(|(claim, point)| block.check(&self.roster, claim, point.1).unwrap());
+        let claims: Vec<Signed<Claim>> =
+            letters.iter().map(|(_, bytes)| codec::decode(&bytes[..claim.len()]).unwrap()).collect();
+        let checked = claims
+            .iter()
+            .zip(&points[1..])
+            .map(|(claim, point)| block.check(&self.roster, claim, point.1).unwrap());
         let answers = block.answer(&checked.collect::<Vec<_>>()).into_iter();
-        let mut answers: Vec<Signed<Answer>> = answers.map(|answer| Signed::new(answer, &self.roster, self.me(), &self.key)).collect();
+        let mut answers: Vec<Signed<Answer>> =
+            answers.map(|answer| Signed::new(answer, &self.roster, self.me(), &self.key)).collect();
         self.network.mesh.broadcast(frame(topic(1), &[&codec::encode(&answers)]));
         for (_, bytes) in self.network.gather(topic(1), 4).await {
             answers.extend(codec::decode::<Vec<_>>(&bytes).unwrap());
@@ -88,7 +96,13 @@ impl Operator {
 
     async fn take_opening(&self, topic: Topic, own: &[Slab]) -> (Vec<Slab>, Letters) {
         let letters = self.network.gather(topic, 4).await;
-        (opening::open(Seven, &points((self.me(), cast_slice(own)), &letters, 64)).unwrap().slabs().to_vec(), letters)
+        (
+            opening::open(Seven, &points((self.me(), cast_slice(own)), &letters, 64))
+                .unwrap()
+                .slabs()
+                .to_vec(),
+            letters,
+        )
     }
 
     /// Damgård and Nielsen's batched opening, the relay that needs no trust: three thirds of the vector fix a
@@ -119,7 +133,9 @@ impl Operator {
             self.network.mesh.send(peer, frames[usize::from(step > 2)].clone());
         }
         let is_whole = |(_, bytes): &(_, bytes::Bytes)| bytes.len() > 64 + 32;
-        let letters = self.network.gather_until(topic, 4, |letters| letters.iter().filter(|letter| is_whole(letter)).count() == 2);
+        let letters = self
+            .network
+            .gather_until(topic, 4, |letters| letters.iter().filter(|letter| is_whole(letter)).count() == 2);
         let (whole, hashes): (Letters, Letters) = letters.await.into_iter().partition(is_whole);
         let base = as_base(&points((self.me(), cast_slice(shares)), &whole, 64));
         for (from, bytes) in &hashes[..2] {

@@ -92,7 +92,14 @@ struct Operator {
 /// Milliseconds on the wall, and an average operator's CPU milliseconds and megabytes sent.
 async fn measure<T>(operators: &[Arc<Operator>], work: impl Future<Output = T>) -> (T, [f64; 3]) {
     let read = || {
-        let nanos = |thread: std::fs::DirEntry| std::fs::read_to_string(thread.path().join("schedstat")).ok()?.split(' ').next()?.parse::<f64>().ok();
+        let nanos = |thread: std::fs::DirEntry| {
+            std::fs::read_to_string(thread.path().join("schedstat"))
+                .ok()?
+                .split(' ')
+                .next()?
+                .parse::<f64>()
+                .ok()
+        };
         let cpu: f64 = std::fs::read_dir("/proc/self/task").unwrap().flatten().filter_map(nanos).sum();
         let bytes: u64 = operators.iter().map(|operator| operator.host.sent_bytes()).sum();
         [cpu, bytes as f64].map(|total| total / 1e6 / operators.len() as f64)
@@ -104,7 +111,11 @@ async fn measure<T>(operators: &[Arc<Operator>], work: impl Future<Output = T>) 
 }
 
 async fn round(arguments: Arguments, operators: &[Arc<Operator>], round: u64) -> [[f64; 3]; 2] {
-    let streams = |operator: &Arc<Operator>| (0..arguments.streams).map(|stream| Run::new(operator.clone(), arguments, round, stream)).collect::<Vec<_>>();
+    let streams = |operator: &Arc<Operator>| {
+        (0..arguments.streams)
+            .map(|stream| Run::new(operator.clone(), arguments, round, stream))
+            .collect::<Vec<_>>()
+    };
     let runs: Vec<_> = operators.iter().flat_map(streams).collect();
     let prepare = async |run: &Run| match arguments.cold {
         true => run.prepare().boxed(),
@@ -112,7 +123,8 @@ async fn round(arguments: Arguments, operators: &[Arc<Operator>], round: u64) ->
     };
     let (prepared, ahead) = measure(operators, join_all(runs.iter().map(prepare))).await;
     let evaluate = |(run, prepared): (&Run, _)| run.operator.host.spawn_heavy(run.clone().evaluate(prepared));
-    let (_, after) = measure(operators, async { join_all(runs.iter().zip(prepared).map(evaluate)).await }).await;
+    let (_, after) =
+        measure(operators, async { join_all(runs.iter().zip(prepared).map(evaluate)).await }).await;
     [ahead, after]
 }
 
@@ -120,8 +132,10 @@ fn main() {
     let arguments = Arguments::parse();
     let keys: Vec<_> = (0..7).map(|seed| SecretKey::from_seed(&[seed; 32])).collect();
     let roster = Roster::new(Digest::ZERO, keys.iter().map(|key| key.public().clone()).collect()).unwrap();
-    let (alive, delay) = (if arguments.two_dead { 5 } else { 7 }, Duration::from_millis(arguments.round_trip_ms) / 2);
-    let runtimes: Vec<_> = (0..alive).map(|_| Runtime::new(Threads { light: 2, heavy: 4 }).unwrap()).collect();
+    let (alive, delay) =
+        (if arguments.two_dead { 5 } else { 7 }, Duration::from_millis(arguments.round_trip_ms) / 2);
+    let runtimes: Vec<_> =
+        (0..alive).map(|_| Runtime::new(Threads { light: 2, heavy: 4 }).unwrap()).collect();
     runtimes[0].block_on(async {
         let mut operators = Vec::new();
         for ((runtime, key), seeds) in runtimes.iter().zip(keys).zip(Seeds::dealt(Digest::ZERO, Committee::Seven, 0, 0)) {

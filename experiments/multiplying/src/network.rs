@@ -69,7 +69,9 @@ impl Network {
                     receiver.deliver(from, frame);
                 } else {
                     let (arrival, receiver) = (clock.sleep(delay), receiver.clone());
-                    clock.spawn(futures::FutureExt::map(arrival, move |()| receiver.deliver(from, frame))).detach();
+                    clock
+                        .spawn(futures::FutureExt::map(arrival, move |()| receiver.deliver(from, frame)))
+                        .detach();
                 }
             }
         });
@@ -77,7 +79,12 @@ impl Network {
     }
 
     /// Waits for at least `count` letters that are `enough`, and ignores any later ones.
-    pub async fn gather_until(&self, topic: Topic, count: usize, enough: impl Fn(&Letters) -> bool) -> Letters {
+    pub async fn gather_until(
+        &self,
+        topic: Topic,
+        count: usize,
+        enough: impl Fn(&Letters) -> bool,
+    ) -> Letters {
         loop {
             let filled = {
                 let mut boxes = self.boxes.0.lock();

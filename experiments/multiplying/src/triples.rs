@@ -55,7 +55,8 @@ impl Draws {
     #[inline(always)]
     pub fn factors(&self, weights: &Weights, owner: &Owner) -> Factors {
         let [a, b, r, u, v] = &self.0;
-        let zero = slab_dot([Slab::pack(weights.apply(u)), Slab::pack(weights.apply(v))].iter().zip(&owner.0));
+        let zero =
+            slab_dot([Slab::pack(weights.apply(u)), Slab::pack(weights.apply(v))].iter().zip(&owner.0));
         Factors {
             a: plus_bits(weights.apply(a), self.1[0]),
             b: plus_bits(weights.apply(b), self.1[1]),
