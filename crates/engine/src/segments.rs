@@ -1,19 +1,24 @@
 //! The public shape of a list in every lane.
 
 use bulkhead_circuit::Route;
-use std::{ops::Range, sync::OnceLock};
+use std::{
+    ops::Range,
+    sync::{Arc, OnceLock},
+};
 
 /// Cuts rows into one run for each lane.
 pub struct Segments {
     /// Where each run starts, and then where the last ends.
     offsets: Vec<u32>,
     owners: OnceLock<Route>,
+    pairing: OnceLock<Pairing>,
 }
 
 /// One level of a tournament in every segment: neighbours meet, and an odd row out gets a bye.
+#[derive(Clone)]
 pub struct Pairing {
     /// The shape of the next level.
-    pub next: Segments,
+    pub next: Arc<Segments>,
     /// From this level to the next: the earlier row of each pair, and the byes.
     pub heads: Route,
     /// From the next level to the pairs.
@@ -33,7 +38,7 @@ impl Segments {
     }
 
     pub fn from_offsets(offsets: Vec<u32>) -> Self {
-        Self { offsets, owners: OnceLock::new() }
+        Self { offsets, owners: OnceLock::new(), pairing: OnceLock::new() }
     }
 
     pub fn lanes(&self) -> usize {
@@ -100,7 +105,12 @@ impl Segments {
         Route::new(self.rows(), rows)
     }
 
+    /// Worked out once, since a program often reduces many lists of one shape.
     pub fn pair_up(&self) -> Pairing {
+        self.pairing.get_or_init(|| self.find_pairs()).clone()
+    }
+
+    fn find_pairs(&self) -> Pairing {
         let next = Self::new(self.lengths().map(|length| length.div_ceil(2)));
         let pairs = self.rows() - next.rows();
         let (mut heads, mut paired) = (Vec::with_capacity(next.rows()), Vec::with_capacity(pairs));
@@ -110,6 +120,6 @@ impl Segments {
         }
         let tails = paired.iter().map(|&pair| heads[pair as usize] + 1).collect();
         let [heads, tails] = [heads, tails].map(|rows| Route::new(self.rows(), rows));
-        Pairing { heads, paired: Route::new(next.rows(), paired), tails, next }
+        Pairing { heads, paired: Route::new(next.rows(), paired), tails, next: Arc::new(next) }
     }
 }

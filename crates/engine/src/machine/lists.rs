@@ -108,7 +108,7 @@ impl<J: Joint> Machine<'_, J> {
             let even_rows = rows.take(circuit, &pairing.heads);
             let odd_rows = rows.take(circuit, &pairing.tails).place(circuit, &pairing.paired);
             rows = scalars::select(circuit, &odd, &odd_rows, &even_rows)?;
-            segments = Arc::new(pairing.next);
+            segments = pairing.next;
         }
         let (beyond, row) = (flag(circuit.any(bits.as_slice())), rows.place(circuit, &segments.occupied()));
         scalars::select(circuit, &beyond, &Column::uniform(row.scalar, row.lanes, 0), &row)

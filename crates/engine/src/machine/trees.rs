@@ -24,7 +24,7 @@ impl<J: Joint> Machine<'_, J> {
         let mut rows: Vec<_> = rows.into_iter().map(|rows| rows.column).collect();
         while segments.longest() > 1 {
             let Pairing { next, heads, paired, tails } = segments.pair_up();
-            segments = Arc::new(next);
+            segments = next;
             let later = self.take_columns(&rows, &tails);
             rows = self.take_columns(&rows, &heads);
             let earlier = self.take_columns(&rows, &paired);

@@ -75,6 +75,17 @@ fn sorting_networks_on_uneven_auctions() {
     }
 }
 
+#[test]
+fn a_rule_gives_the_same_whether_it_sorts_or_finds_its_price_bit_by_bit() {
+    for name in ["capacity", "market"] {
+        let sources = [rule(name), rule(&format!("../experiments/sorting/{name}"))];
+        let [searching, sorting] = sources.map(|source| bulkhead_language::lower(&source).unwrap());
+        let workload =
+            Arbitrary { auctions: 400, members: 3, ..Arbitrary::default() }.generate(&sorting.interface);
+        assert_eq!(compare(&evaluate(&sorting, &workload, 0), &evaluate(&searching, &workload, 0)), []);
+    }
+}
+
 /// The ANDs for each bid, and the exchanges.
 fn cost(name: &str, shape: Shape) -> (u64, u64) {
     let engine = engine(&rule(name), false).with_shape(shape);
