@@ -25,7 +25,7 @@ Nanoseconds for each triple or AND, on one core of a busy EPYC (load about 60 on
 | a sheet of 5 bytes into shares (for the sheet) | 375 | 595 | 1,375 |
 | a sheet of 1,000 bytes (for the sheet) | 1,064 | 2,375 | 8,754 |
 
-The portable column moved by up to half between runs, and the first by about a tenth. Even with two operators
+The portable column moved by up to 80% between runs, and the first by about a tenth. Even with two operators
 dead, the portable kernels need some 4 core-seconds for a round, far inside the window.
 
 ## The pool stores no triples

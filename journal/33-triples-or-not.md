@@ -49,7 +49,7 @@ Triples, opened all to all. The case that counts is two faulty.
 - **Direct** wins when healthy and cold, and needs no pool. With two dead it costs three times the CPU after the close and twice the
   round trips, and when healthy it waits for the slowest of seven in every layer.
 - **Masks** are the best on paper, by 20 to 40%. But our circuit depends on which bids arrive, and an input's mask on its sheet's
-  header, so nothing could be prepared before the close; and cold it gains under a fifth. For both this and the direct design, proving needs every wire
+  header, so nothing could be prepared before the close; and cold it gains a fifth at most. For both this and the direct design, proving needs every wire
   as 15 planes, one for each seed, in place of 3. Every linear gate and every move of lanes would cost five times as much, which the experiment does not count.
 - **The relay** saves a third of the bytes and loses on all else: twice the hops, twice the frames, and seven signatures for one.
 - **Digests** save 10 to 35% of the CPU and half to two thirds of the bytes, with no more hops. They are the one to take up if links become the limit.
