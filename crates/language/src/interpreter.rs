@@ -40,7 +40,11 @@ pub struct Auction<'a> {
     values: Vec<Value>,
     next_stage: usize,
     guilty: Option<Party>,
+    watcher: Option<Watcher<'a>>,
 }
+
+/// Is shown each statement after it has run, with the values of all variables by [`Var::index`].
+pub type Watcher<'a> = &'a dyn Fn(&Statement, &[Value]);
 
 impl<'a> Auction<'a> {
     /// `state` is what the auction of this number left in the round before, if there was one.
@@ -52,7 +56,11 @@ impl<'a> Auction<'a> {
     ) -> Self {
         let state = state.unwrap_or_else(|| program.state.iter().map(|state| state.initial).collect());
         let values = vec![Value::Word(0); program.variables.len()];
-        Self { program, number, parameters, state, values, next_stage: 0, guilty: None }
+        Self { program, number, parameters, state, values, next_stage: 0, guilty: None, watcher: None }
+    }
+
+    pub fn watched_by(self, watcher: Watcher<'a>) -> Self {
+        Self { watcher: Some(watcher), ..self }
     }
 
     /// Runs the next stage on the standing bids, in any order, applying the policy for equivocators.
@@ -108,7 +116,14 @@ struct Run<'a, 'program> {
 }
 
 impl Run<'_, '_> {
-    fn execute(&mut self, Statement { results, op, .. }: &Statement) {
+    fn execute(&mut self, statement: &Statement) {
+        self.perform(statement);
+        if let Some(watcher) = self.auction.watcher {
+            watcher(statement, &self.auction.values);
+        }
+    }
+
+    fn perform(&mut self, Statement { results, op, .. }: &Statement) {
         let values = match op {
             Op::Map { lists, body } => self.map(lists, body),
             Op::Reduce { lists, body } => {

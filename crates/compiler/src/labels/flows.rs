@@ -6,6 +6,7 @@
 
 use super::{
     Label,
+    effort::Effort,
     formula::{Formula, Member, Principal},
     parties::{Crossing, Parties, scope_of},
     written::{self, Half},
@@ -47,6 +48,7 @@ pub struct Labels {
     pub(super) least: Label,
     /// Input columns that must withstand more operators than the program tolerates, and the clause that says so.
     pub(super) hardened: BTreeMap<Var, Clause>,
+    pub(super) effort: Effort,
     first_state: Node,
 }
 
@@ -62,6 +64,7 @@ impl Labels {
             solution: vec![least.clone(); nodes],
             least,
             hardened: BTreeMap::new(),
+            effort: Effort::default(),
             first_state: program.variables.len(),
         };
         program.visit(|statement| labels.statement(program, statement));
@@ -96,6 +99,8 @@ impl Labels {
 
     /// Who a `read` clause admits.
     pub fn audience(&mut self, program: &Program, clause: &Clause) -> Formula {
+        // It has been paid for, when the program was checked.
+        self.effort = Effort::default();
         self.clause(program, clause, Half::Read)
     }
 
@@ -127,8 +132,13 @@ impl Labels {
 
     pub(super) fn clause(&mut self, program: &Program, clause: &Clause, half: Half) -> Formula {
         // The rules refuse a clause that is too long, so what stands in for it here does not matter.
-        written::meaning(&mut self.parties, &program.interface, clause, half)
-            .unwrap_or_else(|| self.least.corrupters.clone())
+        self.meaning(program, clause, half).unwrap_or_else(|| self.least.corrupters.clone())
+    }
+
+    pub(super) fn meaning(&mut self, program: &Program, clause: &Clause, half: Half) -> Option<Formula> {
+        self.effort.read(&clause.who);
+        let affordable = !self.effort.is_exhausted();
+        affordable.then(|| written::meaning(&mut self.parties, &program.interface, clause, half))?
     }
 
     /// What arrives at the end of a flow.
@@ -168,8 +178,13 @@ impl Labels {
         let mut risen: BTreeSet<Node> = self.own.keys().copied().collect();
         while let Some(node) = risen.pop_first() {
             for &flow in &outgoing[node] {
+                if self.effort.is_exhausted() {
+                    return;
+                }
                 let (arriving, to) = (self.arriving(flow), self.flows[flow].to);
+                self.effort.compare(&arriving, &arriving);
                 if !arriving.flows_to(&self.solution[to]) {
+                    self.effort.join(&arriving, &self.solution[to]);
                     self.solution[to] = self.solution[to].join(&arriving);
                     risen.insert(to);
                 }

@@ -5,6 +5,7 @@
 //! walks the graph backwards to say why a demand fails.
 
 mod blame;
+mod effort;
 mod flows;
 pub mod formula;
 mod parties;
@@ -54,7 +55,11 @@ impl Label {
 
 /// Infers every label, and reports every way in which the program leaks or can be cheated.
 pub fn check(program: &Program) -> Result<Labels, Vec<Diagnostic>> {
+    effort::check_sorts(program).map_err(|error| vec![error])?;
     let mut labels = Labels::infer(program);
     let errors = rules::check(program, &mut labels);
+    if labels.effort.is_exhausted() {
+        return Err(vec![effort::exhausted()]);
+    }
     if errors.is_empty() { Ok(labels) } else { Err(errors) }
 }

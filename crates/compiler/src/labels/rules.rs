@@ -61,6 +61,9 @@ struct Failure {
 
 impl Rules<'_> {
     fn statement(&mut self, statement: &Statement) {
+        if self.labels.effort.is_exhausted() {
+            return;
+        }
         self.at = self.program.authored(statement.site);
         match &statement.op {
             Op::Input { input, label } => self.input(*input, label, &statement.results),
@@ -296,7 +299,7 @@ impl Rules<'_> {
 
     /// A label may name only a party that everyone knows and that nobody could have planted.
     fn clause_is_well_formed(&mut self, clause: &Clause, half: Half, sender: Option<Var>) {
-        if written::meaning(&mut self.labels.parties, &self.program.interface, clause, half).is_none() {
+        if self.labels.meaning(self.program, clause, half).is_none() {
             let error =
                 Diagnostic::new("label-too-long", clause.span, "this label names too many coalitions");
             self.refuse(error.help("name a role in place of its members"));

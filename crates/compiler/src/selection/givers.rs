@@ -1,11 +1,10 @@
 //! The first cut: between what a bidder computes from one bid, and what the committee does with it.
 //!
-//! [`Survey`] finds the statements that a giver *could* run: the pure ones that read only one bid of its own and
-//! what everyone knows beforehand. The cut then picks the values that are sent. A cheater can send any bits for
-//! them, so it may pick only values whose label lets their giver corrupt them. Whatever follows an `endorse`
+//! Among the values that a giver could compute, the cut picks those that are sent. A cheater can send any bits
+//! for them, so it may pick only values whose label lets their giver corrupt them. Whatever follows an `endorse`
 //! therefore stays with the committee.
 
-use super::{Draft, End, cut::Cut, sizes::Sizes};
+use super::{Draft, End, cut::Cut, sizes::Sizes, survey::Survey};
 use crate::{
     Mechanism,
     choreography::Demand,
@@ -19,51 +18,13 @@ use bulkhead_language::{
 };
 use std::collections::{BTreeMap, BTreeSet};
 
-/// Who could compute a variable alone.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-enum Reach {
-    Everyone,
-    /// The giver of one bid: of a single input, or of the row that the body with this first row is running on.
-    Giver {
-        input: usize,
-        body: Option<Var>,
-    },
-}
-
-/// A statement that some giver could run, or a column of a bid as it is given.
-struct Piece {
-    input: Option<usize>,
-    body: Option<Var>,
-    statement: Option<Statement>,
-    results: Vec<Var>,
-    /// The results of earlier pieces that it reads.
-    reads: Vec<Var>,
-}
-
-#[derive(Default)]
-struct Survey {
-    pieces: Vec<Piece>,
-    piece_of: BTreeMap<Var, usize>,
-    reach: BTreeMap<Var, Reach>,
-    /// Lists with a row for each bid of this input, each of which its giver could compute.
-    per_bid: BTreeMap<Var, usize>,
-    /// The piece's result of which a variable is a row, or the list.
-    sources: BTreeMap<Var, Var>,
-    /// The results of each `Input`.
-    inputs: BTreeMap<usize, Vec<Var>>,
-    /// What statements that must stay with the committee read.
-    needed: BTreeSet<Var>,
-    /// What is certain to be released to everyone, for every bid, in the stage that takes it.
-    released: BTreeSet<Var>,
-}
-
 /// Moves statements out of the committee's program into one for the givers of each input.
 pub fn split(draft: &mut Draft, labels: &mut Labels) -> Result<Vec<Block>, Vec<Diagnostic>> {
-    let mut survey = Survey::default();
-    for (stage, statements) in draft.program.stages.iter().enumerate() {
-        for statement in statements {
-            survey.statement(draft, statement);
-            survey.note_releases(draft, statement, stage);
+    let survey = Survey::of(draft);
+    // A computed row may be nameless where the list of them is not.
+    for (&copy, &source) in &survey.sources {
+        if draft.program[source].name.is_none() {
+            draft.program.variables[source.index()].name = draft.program[copy].name.clone();
         }
     }
     let carriers = survey.carriers(draft, labels)?;
@@ -90,132 +51,6 @@ struct Carrier {
 }
 
 impl Survey {
-    fn source(&self, var: Var) -> Var {
-        self.sources.get(&var).copied().unwrap_or(var)
-    }
-
-    fn piece(&self, var: Var) -> &Piece {
-        &self.pieces[self.piece_of[&var]]
-    }
-
-    /// The sender and the slot reach the committee anyway.
-    fn is_header(&self, var: Var) -> bool {
-        self.piece(var).input.is_some_and(|input| self.inputs[&input][..2].contains(&var))
-    }
-
-    fn add(&mut self, piece: Piece) {
-        self.piece_of.extend(piece.results.iter().map(|&result| (result, self.pieces.len())));
-        self.pieces.push(piece);
-    }
-
-    fn need(&mut self, vars: impl IntoIterator<Item = Var>) {
-        let sources: Vec<Var> = vars.into_iter().map(|var| self.source(var)).collect();
-        self.needed.extend(sources.into_iter().filter(|source| self.piece_of.contains_key(source)));
-    }
-
-    fn statement(&mut self, draft: &Draft, statement: &Statement) {
-        let Statement { results, op, .. } = statement;
-        if let Op::Input { input, .. } = *op {
-            return self.input(draft, input, results);
-        }
-        let reads = rewrite::reads(statement);
-        if let Some(reach) = self.common_reach(&reads).filter(|_| rewrite::is_pure(statement)) {
-            let (input, body) = match reach {
-                Reach::Everyone => (None, None),
-                Reach::Giver { input, body } => (Some(input), body),
-            };
-            let reads = reads.into_iter().map(|var| self.source(var)).collect();
-            self.reach.extend(results.iter().map(|&result| (result, reach)));
-            return self.add(Piece {
-                input,
-                body,
-                statement: Some(statement.clone()),
-                results: results.clone(),
-                reads,
-            });
-        }
-        match op {
-            Op::Length(list) if self.per_bid.contains_key(list) => {}
-            Op::Map { .. } => {}
-            Op::Loop { initial, .. } => self.need(initial.clone()),
-            _ => self.need(op.operands()),
-        }
-        if let Some(body) = op.body() {
-            self.body(draft, statement, body);
-        }
-    }
-
-    fn input(&mut self, draft: &Draft, input: usize, results: &[Var]) {
-        self.inputs.insert(input, results.to_vec());
-        let single = draft.program[results[0]].ty.depth == 0;
-        for (place, &column) in results.iter().enumerate() {
-            // A giver that computes anything has given. It cannot speak for the case that it has not.
-            if single && place == 1 {
-                continue;
-            } else if single {
-                self.reach.insert(column, Reach::Giver { input, body: None });
-            } else {
-                self.per_bid.insert(column, input);
-            }
-            self.add(Piece {
-                input: Some(input),
-                body: None,
-                statement: None,
-                results: vec![column],
-                reads: Vec::new(),
-            });
-        }
-    }
-
-    fn common_reach(&self, reads: &[Var]) -> Option<Reach> {
-        reads.iter().try_fold(Reach::Everyone, |so_far, var| match (so_far, *self.reach.get(var)?) {
-            (Reach::Everyone, reach) | (reach, Reach::Everyone) => Some(reach),
-            (one, other) => (one == other).then_some(one),
-        })
-    }
-
-    fn body(&mut self, draft: &Draft, statement: &Statement, body: &Block) {
-        let first = rewrite::rows(&statement.op).next().map(|(_, row)| row);
-        for (list, row) in rewrite::rows(&statement.op) {
-            match self.per_bid.get(&list) {
-                Some(&input) => {
-                    self.reach.insert(row, Reach::Giver { input, body: first });
-                    self.sources.insert(row, self.source(list));
-                }
-                None => self.need([list]),
-            }
-        }
-        body.statements.iter().for_each(|inner| self.statement(draft, inner));
-        for (&yielded, &result) in body.yields.iter().zip(&statement.results) {
-            let collects = matches!(statement.op, Op::Map { .. }) && draft.program[yielded].ty.depth == 0;
-            match self.reach.get(&yielded) {
-                Some(&Reach::Giver { input, body }) if collects && body == first => {
-                    self.per_bid.insert(result, input);
-                    self.sources.insert(result, self.source(yielded));
-                }
-                _ => self.need([yielded]),
-            }
-        }
-    }
-
-    fn note_releases(&mut self, draft: &Draft, top: &Statement, stage: usize) {
-        let (statements, scope) = match &top.op {
-            Op::Map { body, .. } => (&body.statements[..], Some(body.parameters[0])),
-            _ => (std::slice::from_ref(top), None),
-        };
-        for Statement { results, op, .. } in statements {
-            if let Op::Declassify { value, when, .. } = *op
-                && let Some(&Reach::Giver { input, body }) = self.reach.get(&value)
-                && body == scope
-                && usize::from(draft.program.interface.inputs[input].stage) == stage
-                && when.is_none_or(|when| when == self.inputs[&input][1])
-                && draft.demand(results[0]).label.is_public()
-            {
-                self.released.insert(self.source(value));
-            }
-        }
-    }
-
     /// The cheapest way to send each value that may be sent. It is an error if the committee needs something
     /// that can neither be sent nor be computed from what can.
     fn carriers(
@@ -234,17 +69,18 @@ impl Survey {
                 Some(row) => labels.row_party(senders, row),
                 None => labels.party(senders, None),
             };
+            let inherited = piece.reads.iter().filter_map(|read| hardening.get(read));
+            let inherited = inherited.max_by_key(|clause| clause.despite).cloned();
+            let blocked = piece.reads.iter().find_map(|read| stuck.get(read)).copied();
             for &var in piece.results.iter().filter(|&&var| !self.is_header(var)) {
-                let inherited = piece.reads.iter().filter_map(|read| hardening.get(read));
-                let clause =
-                    inherited.chain(labels.hardening(var)).max_by_key(|clause| clause.despite).cloned();
+                let clause = labels.hardening(var).or(inherited.as_ref()).cloned();
                 let demand = demand(&draft.demand(var).label, &giver, clause.as_ref());
                 hardening.extend(clause.map(|clause| (var, clause)));
                 if let Some(carrier) = self.carrier(draft, var, demand) {
                     carriers.insert(var, carrier);
                 } else if piece.statement.is_none() {
                     stuck.insert(var, var);
-                } else if let Some(&column) = piece.reads.iter().find_map(|read| stuck.get(read)) {
+                } else if let Some(column) = blocked {
                     stuck.insert(var, column);
                 }
             }
@@ -366,10 +202,6 @@ impl Rewiring {
         };
         if column != var {
             draft.fates.computed.insert(column);
-            // Its row may be nameless where the list of them is not.
-            let lists = survey.sources.iter().filter(|(_, source)| **source == var);
-            let name = lists.filter_map(|(&list, _)| draft.program[list].name.clone()).next();
-            draft.program.variables[column.index()].name = draft.program[var].name.clone().or(name);
         }
         draft.mechanisms[column.index()] = carrier.mechanism;
         draft.demands[column.index()] = carrier.demand.clone();

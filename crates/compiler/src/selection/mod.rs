@@ -12,6 +12,7 @@ mod givers;
 mod recipients;
 mod sharing;
 mod sizes;
+mod survey;
 
 use crate::{
     Mechanism, Options,

@@ -118,7 +118,7 @@ impl<'a> Pure<'a> {
         values: &[Var],
     ) -> Option<(Vec<Var>, Vec<Statement>)> {
         let readable = |var: &Var| audience.implies(&draft.demand(*var).label.readers);
-        let mut cut = Cut::new();
+        let (mut cut, mut runnable) = (Cut::new(), BTreeMap::new());
         let (mut seen, mut places, mut wanted) = (BTreeSet::new(), BTreeSet::new(), values.to_vec());
         values.iter().for_each(|&value| cut.cost_if_near(End::Used(value), None));
         while let Some(var) = wanted.pop() {
@@ -126,8 +126,9 @@ impl<'a> Pure<'a> {
                 continue;
             }
             let sending = Some(sizes.bits(&draft.program, var) * DELIVERED_BIT);
-            let place =
-                self.place_of.get(&var).filter(|&&place| self.statements[place].1.iter().all(readable));
+            let place = self.place_of.get(&var).filter(|&&place| {
+                *runnable.entry(place).or_insert_with(|| self.statements[place].1.iter().all(readable))
+            });
             let Some(&place) = place.filter(|_| draft.is_secret(var)) else {
                 cut.cost_if_far(End::Used(var), sending);
                 continue;

@@ -123,6 +123,7 @@ impl Problem<'_> {
 
     fn price(&mut self, statement: &Statement) {
         let draft = self.draft;
+        let [shared, clear] = [Mechanism::Shared, Mechanism::Replicated].map(|it| draft.cost(it, statement, &self.sizes));
         for &result in &statement.results {
             let (node, demand) = (Node::Variable(result), draft.demand(result));
             if !draft.may_hold(Mechanism::Shared, demand) {
@@ -133,8 +134,8 @@ impl Problem<'_> {
             } else if draft.options.naive {
                 self.cut.cost_if_far(node, Some(1));
             } else {
-                self.cut.cost_if_near(node, Some(draft.cost(Mechanism::Shared, statement, &self.sizes)));
-                self.cut.cost_if_far(node, Some(draft.cost(Mechanism::Replicated, statement, &self.sizes)));
+                self.cut.cost_if_near(node, Some(shared));
+                self.cut.cost_if_far(node, Some(clear));
             }
         }
     }

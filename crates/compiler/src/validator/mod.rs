@@ -304,3 +304,6 @@ impl Validator<'_> {
         types.map(|ty| Type { depth: ty.depth.wrapping_sub(rows), ..ty }).collect()
     }
 }
+
+#[cfg(test)]
+mod tests;

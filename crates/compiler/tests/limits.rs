@@ -1,0 +1,51 @@
+//! Programs that are written to make the checker hang. Each must be answered, one way or the other.
+
+use bulkhead_compiler::{Options, compile};
+
+fn outcome(parties: usize, body: &str) -> Result<(), String> {
+    let roles: String = (0..parties).map(|party| format!("party P{party};")).collect();
+    let source = format!("committee 7 tolerating 2; family Carrier; {roles} program big() {{ {body} }}");
+    compile(&source, Options::default()).map(drop).map_err(|errors| errors[0].code.clone())
+}
+
+fn joined(count: usize, by: &str, each: impl Fn(usize) -> String) -> String {
+    (0..count).map(each).collect::<Vec<_>>().join(by)
+}
+
+#[test]
+fn a_written_label_with_a_million_coalitions_is_refused() {
+    let readers = joined(20, " & ", |pair| format!("(P{} | P{})", 2 * pair, 2 * pair + 1));
+    assert_eq!(outcome(40, &format!("let x: u8 {{read: {readers}}} = 1;")), Err("label-too-long".into()));
+}
+
+#[test]
+fn an_inferred_label_that_is_too_long_turns_stricter() {
+    let values = joined(20, "", |pair| format!("let x{pair}: u8 {{read: P{} | P{}}} = 1;", 2 * pair, 2 * pair + 1));
+    let total = format!("{values} let total = {};", joined(20, " + ", |pair| format!("x{pair}")));
+    assert_eq!(outcome(40, &format!("{total} output total to P0;")), Err("leak".into()));
+    assert_eq!(outcome(40, &format!("{total} output total to P0 = declassify total to {{read: P0}};")), Ok(()));
+}
+
+#[test]
+fn long_labels_on_many_values_run_out_of_effort() {
+    let readers = joined(60, " | ", |party| format!("P{party}"));
+    assert_eq!(outcome(60, &format!("let x: [u8; 1000] {{read: {readers}}} = [1; 1000];")), Err("too-large".into()));
+}
+
+#[test]
+fn a_secret_is_followed_through_a_thousand_turns_of_a_loop() {
+    let body = "input bids: [u8] from Carrier {read: sender, trust: sender};
+        let mut shifted = [0 as u8; 1000];
+        for bid in endorse bids to {trust: all} {
+            shifted = indices(1000).map(|place| if place == 999 { bid.value } else { shifted[place + 1] });
+        }
+        output first to all = shifted[0];";
+    assert_eq!(outcome(0, body), Err("leak".into()));
+}
+
+#[test]
+fn a_sort_of_thousands_of_fields_by_thousands_of_keys_is_refused() {
+    let body = "input bids: [([u8; 1000], [u8; 100])] from Carrier {read: all, trust: sender};
+        output first to all {trust: nobody} = bids.sort_by(|bid| bid.value).map(|bid| bid.value);";
+    assert_eq!(outcome(0, body), Err("too-large".into()));
+}

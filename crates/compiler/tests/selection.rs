@@ -1,0 +1,139 @@
+//! Labels and costs pick the mechanisms, and no program names one.
+
+mod common;
+
+use bulkhead_compiler::{
+    Explanation,
+    Mechanism::{self, Commitment, Local, Replicated, Shared, Signed},
+    Network, Options,
+};
+use bulkhead_language::Source;
+
+const LANE: &str = include_str!("../../../examples/lane.bh");
+const TENDER: &str = include_str!("../../../examples/tender.bh");
+
+fn explained_with(text: &str, options: Options) -> Explanation {
+    common::assert_split_equals_central(text, "selection");
+    common::accepted(text, options).explain(Source { path: "test.bh", text })
+}
+
+fn explained(text: &str) -> Explanation {
+    explained_with(text, Options::default())
+}
+
+fn program(body: &str) -> String {
+    format!(
+        "committee 7 tolerating 2; family Carrier; family Shipper;
+        program test(shipper: Shipper, miles: u16) {{
+            input offers: [{{price: u32, fuel: u32}}] from Carrier {{read: sender, trust: sender}};
+            {body}
+        }}"
+    )
+}
+
+/// Of the last input: each scalar's bits, its mechanism, and whether its giver computes it.
+fn sent(explanation: &Explanation) -> Vec<(u32, Mechanism, bool)> {
+    let input = explanation.stages.iter().flat_map(|stage| &stage.inputs).next_back().expect("there is an input");
+    let mut sent: Vec<_> = input.sent.iter().map(|it| (it.bits, it.mechanism, it.computed_by_giver)).collect();
+    sent.sort();
+    sent
+}
+
+fn mechanism_of(explanation: &Explanation, name: &str) -> Option<Mechanism> {
+    explanation.variables.iter().find(|variable| variable.name == name).expect(name).mechanism
+}
+
+#[test]
+fn lane_computes_prices_at_the_carrier() {
+    let lane = explained(LANE);
+    assert_eq!(lane.mechanisms, [Local, Replicated, Shared, Signed]);
+    assert_eq!(sent(&lane), [(8, Shared, false), (32, Shared, true)]);
+    assert_eq!(mechanism_of(&lane, "quotes.price"), Some(Local));
+    assert_eq!(mechanism_of(&lane, "best.price"), Some(Shared));
+    assert_eq!(mechanism_of(&lane, "winner"), Some(Replicated));
+}
+
+#[test]
+fn naive_lane_shares_the_whole_offer() {
+    let lane = explained_with(LANE, Options { naive: true, ..Options::default() });
+    assert!(!lane.mechanisms.contains(&Local));
+    assert_eq!(sent(&lane), [(8, Shared, false), (16, Shared, false), (32, Shared, false)]);
+    assert_eq!(mechanism_of(&lane, "quotes.price"), Some(Shared));
+}
+
+#[test]
+fn tender_commits_and_shares_nothing() {
+    assert_eq!(explained(TENDER).mechanisms, [Replicated, Commitment, Signed]);
+}
+
+#[test]
+fn changing_only_a_label_changes_the_mechanisms() {
+    let trusting = TENDER.replace(" despite 3 operators", "");
+    assert_eq!(sent(&explained(TENDER)), [(32, Commitment, false)]);
+    assert_eq!(sent(&explained(&trusting)), [(32, Shared, false)]);
+    assert_eq!(sent(&explained(&TENDER.replace("read: sender", "read: all"))), [(32, Signed, false)]);
+
+    let open = LANE.replace("read: sender,", "read: all,").replace("read: shipper,", "read: all,");
+    assert_eq!(explained(&open).mechanisms, [Replicated, Signed]);
+}
+
+#[test]
+fn what_follows_an_endorsement_is_never_left_to_the_bidder() {
+    let total = "output total to all = declassify capped.sum() to {read: all};";
+    let before = "let capped = endorse offers.map(|offer| min(offer.price + offer.fuel, 9)) to {trust: all};";
+    let after = "let capped = (endorse offers to {trust: all}).map(|offer| min(offer.price + offer.fuel, 9));";
+    assert_eq!(sent(&explained(&program(&format!("{before}{total}")))), [(32, Shared, true)]);
+    assert_eq!(sent(&explained(&program(&format!("{after}{total}")))), [(32, Shared, false); 2]);
+}
+
+#[test]
+fn a_bidder_computes_nothing_that_only_another_may_sway() {
+    let body = "let sums = offers.map(|mine| offers.map(|theirs| {
+            let fuel: u32 {trust: theirs.sender} = endorse mine.fuel to {trust: all};
+            fuel * fuel
+        }));
+        state last: u32 = 0;
+        last = sums.flatten().sum();";
+    assert_eq!(sent(&explained(&program(body))), [(32, Shared, false)]);
+}
+
+#[test]
+fn a_value_is_widened_after_it_is_sent() {
+    let body = "let wide = endorse offers.map(|offer| offer.price as u64) to {trust: all};
+        output total to all = declassify wide.sum() to {read: all};";
+    assert_eq!(sent(&explained(&program(body))), [(32, Shared, false)]);
+}
+
+#[test]
+fn a_recipient_finishes_what_it_may_read() {
+    let total = "let total = (endorse offers to {trust: all}).sum_by(|offer| offer.price);";
+    let finishes = |value: &str| {
+        let text = program(&format!("{total} output per_mile to shipper = {value};"));
+        explained(&text).stages[0].outputs[0].finished_by_recipient
+    };
+    assert!(finishes("(declassify total to {read: shipper}) / miles"));
+    assert!(!finishes("declassify total / miles to {read: shipper}"));
+}
+
+#[test]
+fn a_release_is_opened_only_if_that_saves_more_than_the_round_trip() {
+    let text = program(
+        "let offers = endorse offers to {trust: all};
+        let total = declassify offers.sum_by(|offer| offer.price) to {read: all};
+        output over to all = declassify offers.sum_by(|offer| offer.fuel) > total * total to {read: all};",
+    );
+    let total = |round_trip_micros| {
+        let network = Network { round_trip_micros, ..Network::default() };
+        mechanism_of(&explained_with(&text, Options { naive: false, network }), "total")
+    };
+    assert_eq!(total(1_000), Some(Replicated));
+    assert_eq!(total(200_000), Some(Shared));
+}
+
+#[test]
+fn what_only_operators_may_read_is_shared_between_stages() {
+    let total = "let total = declassify (endorse offers to {trust: all}).sum_by(|offer| offer.price) to {read: 1 operator};";
+    let used = "output square to all = declassify total * total to {read: all};";
+    assert_eq!(mechanism_of(&explained(&program(&format!("{total}{used}"))), "total"), Some(Replicated));
+    assert_eq!(mechanism_of(&explained(&program(&format!("{total} stage later; {used}"))), "total"), Some(Shared));
+}
