@@ -11,7 +11,9 @@ use bulkhead_language::Source;
 #[test]
 fn release_reports() {
     for (name, text) in examples::all() {
-        let report = common::accepted(&text, Options::default()).explain(Source { path: &name, text: &text }).release_report();
+        let report = common::accepted(&text, Options::default())
+            .explain(Source { path: &name, text: &text })
+            .release_report();
         insta::with_settings!({snapshot_path => "releases", prepend_module_to_snapshot => false, omit_expression => true}, {
             insta::assert_snapshot!(name.replace('/', "-"), report);
         });
@@ -35,9 +37,11 @@ fn the_hash_follows_from_source_and_options() {
 #[test]
 fn the_page_fetches_nothing_and_escapes_the_source() {
     let text = format!("// </pre><script>alert(1)</script>\n{}", include_str!("../../../examples/lane.bh"));
-    let page = common::accepted(&text, Options::default()).explain(Source { path: "lane.bh", text: &text }).html(&text);
+    let page = common::accepted(&text, Options::default())
+        .explain(Source { path: "lane.bh", text: &text })
+        .html(&text);
     for forbidden in ["<script", "src=", "http", "url(", "@import"] {
         assert!(!page.contains(forbidden), "{forbidden}");
     }
-    assert!(page.contains("<svg") && page.contains("<mark class=\"local\" title=\"quotes."));
+    assert!(page.contains("<svg") && page.contains("<mark class=\"local\" title=\"quotes.price"));
 }

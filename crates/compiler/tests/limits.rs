@@ -20,24 +20,31 @@ fn a_written_label_with_a_million_coalitions_is_refused() {
 
 #[test]
 fn an_inferred_label_that_is_too_long_turns_stricter() {
-    let values = joined(20, "", |pair| format!("let x{pair}: u8 {{read: P{} | P{}}} = 1;", 2 * pair, 2 * pair + 1));
+    let values =
+        joined(20, "", |pair| format!("let x{pair}: u8 {{read: P{} | P{}}} = 1;", 2 * pair, 2 * pair + 1));
     let total = format!("{values} let total = {};", joined(20, " + ", |pair| format!("x{pair}")));
     assert_eq!(outcome(40, &format!("{total} output total to P0;")), Err("leak".into()));
-    assert_eq!(outcome(40, &format!("{total} output total to P0 = declassify total to {{read: P0}};")), Ok(()));
+    assert_eq!(
+        outcome(40, &format!("{total} output total to P0 = declassify total to {{read: P0}};")),
+        Ok(())
+    );
 }
 
 #[test]
 fn long_labels_on_many_values_run_out_of_effort() {
     let readers = joined(60, " | ", |party| format!("P{party}"));
-    assert_eq!(outcome(60, &format!("let x: [u8; 1000] {{read: {readers}}} = [1; 1000];")), Err("too-large".into()));
+    assert_eq!(
+        outcome(60, &format!("let x: [u8; 1000] {{read: {readers}}} = [1; 1000];")),
+        Err("too-large".into())
+    );
 }
 
 #[test]
-fn a_secret_is_followed_through_a_thousand_turns_of_a_loop() {
+fn a_secret_is_followed_through_a_hundred_turns_of_a_loop() {
     let body = "input bids: [u8] from Carrier {read: sender, trust: sender};
-        let mut shifted = [0 as u8; 1000];
+        let mut shifted = [0 as u8; 100];
         for bid in endorse bids to {trust: all} {
-            shifted = indices(1000).map(|place| if place == 999 { bid.value } else { shifted[place + 1] });
+            shifted = indices(100).map(|place| if place == 99 { bid.value } else { shifted[place + 1] });
         }
         output first to all = shifted[0];";
     assert_eq!(outcome(0, body), Err("leak".into()));

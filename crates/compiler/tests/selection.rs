@@ -33,8 +33,10 @@ fn program(body: &str) -> String {
 
 /// Of the last input: each scalar's bits, its mechanism, and whether its giver computes it.
 fn sent(explanation: &Explanation) -> Vec<(u32, Mechanism, bool)> {
-    let input = explanation.stages.iter().flat_map(|stage| &stage.inputs).next_back().expect("there is an input");
-    let mut sent: Vec<_> = input.sent.iter().map(|it| (it.bits, it.mechanism, it.computed_by_giver)).collect();
+    let input =
+        explanation.stages.iter().flat_map(|stage| &stage.inputs).next_back().expect("there is an input");
+    let mut sent: Vec<_> =
+        input.sent.iter().map(|it| (it.bits, it.mechanism, it.computed_by_giver)).collect();
     sent.sort();
     sent
 }
@@ -81,7 +83,8 @@ fn changing_only_a_label_changes_the_mechanisms() {
 fn what_follows_an_endorsement_is_never_left_to_the_bidder() {
     let total = "output total to all = declassify capped.sum() to {read: all};";
     let before = "let capped = endorse offers.map(|offer| min(offer.price + offer.fuel, 9)) to {trust: all};";
-    let after = "let capped = (endorse offers to {trust: all}).map(|offer| min(offer.price + offer.fuel, 9));";
+    let after =
+        "let capped = (endorse offers to {trust: all}).map(|offer| min(offer.price + offer.fuel, 9));";
     assert_eq!(sent(&explained(&program(&format!("{before}{total}")))), [(32, Shared, true)]);
     assert_eq!(sent(&explained(&program(&format!("{after}{total}")))), [(32, Shared, false); 2]);
 }
@@ -135,5 +138,8 @@ fn what_only_operators_may_read_is_shared_between_stages() {
     let total = "let total = declassify (endorse offers to {trust: all}).sum_by(|offer| offer.price) to {read: 1 operator};";
     let used = "output square to all = declassify total * total to {read: all};";
     assert_eq!(mechanism_of(&explained(&program(&format!("{total}{used}"))), "total"), Some(Replicated));
-    assert_eq!(mechanism_of(&explained(&program(&format!("{total} stage later; {used}"))), "total"), Some(Shared));
+    assert_eq!(
+        mechanism_of(&explained(&program(&format!("{total} stage later; {used}"))), "total"),
+        Some(Shared)
+    );
 }

@@ -128,14 +128,15 @@ impl Split {
         let (words, running) = (Words::new(&self.central, &self.labels), self.running());
         let lines = Lines::of(source);
         let described = self.central.variables.iter().zip((0..).map(Var)).filter_map(|(variable, var)| {
-            let first = variable.mentions.iter().min().copied();
+            let site = self.central.authored(variable.site);
+            let binding = variable.mentions.iter().copied().min_by_key(|span| span.start.abs_diff(site.start));
             let mut label = words.label(&self.labels, self.labels.of(var));
             if let Some(count) = self.labels.hardening(var).and_then(|clause| clause.despite) {
                 label.insert_str(label.len() - 1, &format!(" despite {count} operators"));
             }
             Some(Variable {
                 name: variable.name.clone()?,
-                line: lines.line(first.unwrap_or_else(|| self.central.authored(variable.site))),
+                line: lines.line(binding.unwrap_or(site)),
                 ty: variable.ty.to_string(),
                 label,
                 mechanism: self.fate(var, &running),
@@ -176,6 +177,7 @@ impl Split {
         match held {
             Some(_) if computed && unvouched => Some(Mechanism::Local),
             Some(held) => Some(held),
+            None if !unvouched && self.labels.of(var).is_public() => origin.map(|_| Mechanism::Replicated),
             None => origin.map(|_| Mechanism::Local),
         }
     }

@@ -41,14 +41,19 @@ pub struct Release {
     pub text: String,
 }
 
-/// The statements that one piece of source became.
+/// Tracing a release back to its secrets may search the whole program.
+const MAX_TRACED: usize = 500;
+
+/// The statements that one piece of source became, in one call from the program's body.
 struct Gathered {
     kind: ReleaseKind,
     span: Span,
+    call: Span,
     /// The place of its input or output in the interface.
     place: usize,
     audience: Formula,
-    conditional: bool,
+    /// For each statement, its `when`.
+    conditions: Vec<Option<Var>>,
     values: Vec<Var>,
     results: Vec<Var>,
 }
@@ -57,10 +62,10 @@ struct Reporter<'a> {
     program: &'a Program,
     labels: Labels,
     gathered: Vec<Gathered>,
-    places: BTreeMap<(ReleaseKind, Span, usize), usize>,
+    places: BTreeMap<(ReleaseKind, Span, Span, usize), usize>,
     /// What to call each input's column, each recalled state and each random value.
     secrets: BTreeMap<Var, String>,
-    columns: Vec<Var>,
+    columns: BTreeSet<Var>,
     /// The list that collects each yield of a `Map`.
     collected: BTreeMap<Var, Var>,
 }
@@ -72,16 +77,19 @@ pub fn report(split: &Split, source: Source) -> Vec<Release> {
         gathered: Vec::new(),
         places: BTreeMap::new(),
         secrets: BTreeMap::new(),
-        columns: Vec::new(),
+        columns: BTreeSet::new(),
         collected: BTreeMap::new(),
     };
     split.central.visit(|statement| reporter.statement(statement));
     let (words, lines) = (Words::new(reporter.program, &reporter.labels), Lines::of(source));
-    reporter
-        .gathered
-        .iter()
-        .map(|gathered| reporter.describe(gathered, &words, lines.line(gathered.span)))
-        .collect()
+    let describe = |(place, gathered): (usize, &Gathered)| {
+        let depends_on = match place < MAX_TRACED {
+            true => reporter.depends_on(&gathered.values),
+            false => vec!["any of the secrets".into()],
+        };
+        reporter.describe(gathered, depends_on, &words, source, lines.line(gathered.call))
+    };
+    reporter.gathered.iter().enumerate().map(describe).collect()
 }
 
 impl Reporter<'_> {
@@ -91,7 +99,7 @@ impl Reporter<'_> {
             Op::Input { input, .. } => self.input(statement, *input),
             Op::Random => self.secrets.extend([(results[0], "a random value".into())]),
             Op::Recall(state) => {
-                let name = format!("`{}` as earlier rounds left it", self.program.state[*state].name);
+                let name = format!("`{}` as earlier rounds left it", whole(&self.program.state[*state].name));
                 self.secrets.insert(results[0], name);
             }
             Op::Map { body, .. } => {
@@ -100,14 +108,14 @@ impl Reporter<'_> {
             Op::Declassify { value, to, when } => {
                 let Some(clause) = &to.read else { return };
                 let audience = self.labels.audience(self.program, clause);
-                self.gather(ReleaseKind::Declassify, statement, 0, audience, when.is_some(), &[*value]);
+                self.gather(ReleaseKind::Declassify, statement, 0, audience, *when, &[*value]);
             }
             Op::Output { output, to, when, values, .. } => {
                 let audience = to.map_or_else(Formula::anyone, |to| self.labels.party(to, None));
-                self.gather(ReleaseKind::Output, statement, *output, audience, when.is_some(), values);
+                self.gather(ReleaseKind::Output, statement, *output, audience, *when, values);
             }
             Op::Abort { guilty, when } => {
-                self.gather(ReleaseKind::Abort, statement, 0, Formula::anyone(), when.is_some(), &[*guilty]);
+                self.gather(ReleaseKind::Abort, statement, 0, Formula::anyone(), *when, &[*guilty]);
             }
             _ => {}
         }
@@ -116,7 +124,7 @@ impl Reporter<'_> {
     fn input(&mut self, statement: &Statement, input: usize) {
         let (columns, name) = (&statement.results[2..], &self.program.interface.inputs[input].name);
         for &column in columns {
-            self.secrets.insert(column, format!("`{}`", self.program[column].name.as_ref().unwrap_or(name)));
+            self.secrets.insert(column, format!("`{}`", whole(self.program[column].name.as_ref().unwrap_or(name))));
         }
         self.columns.extend(columns);
         let sender = self.labels.party(statement.results[0], None);
@@ -129,7 +137,7 @@ impl Reporter<'_> {
             .filter(|reader| !sender.admits(reader) && usize::from(reader.operators) <= faults);
         let others = Formula::of(others.cloned().collect());
         if others != Formula::no_one() {
-            self.gather(ReleaseKind::Input, statement, input, others, false, &[]);
+            self.gather(ReleaseKind::Input, statement, input, others, None, &[]);
         }
     }
 
@@ -139,66 +147,78 @@ impl Reporter<'_> {
         at: &Statement,
         place: usize,
         to: Formula,
-        conditional: bool,
+        when: Option<Var>,
         values: &[Var],
     ) {
         let span = self.program.authored(at.site);
-        let index = *self.places.entry((kind, span, place)).or_insert(self.gathered.len());
+        let call = self.program.call_chain(at.site).last().unwrap_or(span);
+        let index = *self.places.entry((kind, span, call, place)).or_insert(self.gathered.len());
         if index == self.gathered.len() {
             let audience = Formula::no_one();
             self.gathered.push(Gathered {
                 kind,
                 span,
+                call,
                 place,
                 audience,
-                conditional,
+                conditions: Vec::new(),
                 values: Vec::new(),
                 results: Vec::new(),
             });
         }
         let gathered = &mut self.gathered[index];
         gathered.audience = gathered.audience.or(&to);
-        gathered.conditional &= conditional;
+        gathered.conditions.push(when);
         gathered.values.extend(values);
         gathered.results.extend(&at.results);
     }
 
-    fn describe(&self, gathered: &Gathered, words: &Words, line: usize) -> Release {
-        let &Gathered { kind, place, conditional, .. } = gathered;
-        let interface = &self.program.interface;
+    fn describe(&self, gathered: &Gathered, depends_on: Vec<String>, words: &Words, source: Source, line: usize) -> Release {
+        let (interface, &Gathered { kind, place, .. }) = (&self.program.interface, gathered);
+        let row_by_row = self.labels.varies_by_row(&gathered.audience);
         let to = match gathered.audience.is_anyone() {
             true => "everyone".to_owned(),
             false => words.who(&self.labels, &gathered.audience, "and"),
         };
-        let depends_on = self.depends_on(&gathered.values);
-        let sometimes = if conditional { "Where the program's conditions hold, " } else { "" };
-        let (what, text) = match kind {
+        let conditional = !gathered.conditions.contains(&None);
+        let only_if = if conditional && !row_by_row { self.condition(gathered) } else { String::new() };
+        let what = match kind {
+            ReleaseKind::Input => interface.inputs[place].name.clone(),
+            ReleaseKind::Output => interface.outputs[place].name.clone(),
+            ReleaseKind::Declassify => {
+                self.name(gathered).unwrap_or_else(|| quoted(source.excerpt(gathered.span)))
+            }
+            ReleaseKind::Abort => quoted(source.excerpt(gathered.span)),
+        };
+        let text = match kind {
             ReleaseKind::Input => {
-                let (name, from) = (&interface.inputs[place].name, givers_name(interface, place));
-                (name.clone(), format!("`{name}`, from {from}, is no secret from {to}."))
+                format!("`{what}`, from {}, may be read by {to}.", givers_name(interface, place))
+            }
+            ReleaseKind::Declassify if row_by_row => {
+                format!("each row of `{what}` may be learnt by {to}.{}", self.origin(gathered, &depends_on))
             }
             ReleaseKind::Declassify => {
-                let what = self.name(gathered);
-                let named = what
-                    .as_ref()
-                    .map_or("the value that is declassified here".into(), |what| format!("`{what}`"));
-                let text =
-                    format!("{sometimes}{to} may learn {named}.{}", self.origin(gathered, &depends_on));
-                (what.unwrap_or_default(), text)
+                format!("{only_if}{to} may learn `{what}`.{}", self.origin(gathered, &depends_on))
             }
-            ReleaseKind::Output => {
-                let name = &interface.outputs[place].name;
-                (name.clone(), format!("{sometimes}`{name}` is delivered to {to}."))
+            ReleaseKind::Output if row_by_row => {
+                format!("each party that has a row in `{what}` is sent that row.")
             }
+            ReleaseKind::Output => format!("{only_if}`{what}` is sent to {to}."),
             ReleaseKind::Abort => {
-                let guilty = self.program[gathered.values[0]].name.clone().unwrap_or_default();
-                (
-                    guilty,
-                    format!("{sometimes}the auction ends in an abort, and everyone learns whom it blames."),
-                )
+                format!("{only_if}the auction aborts, and everyone learns that it blames `{what}`.")
             }
         };
         Release { kind, line, what, to, conditional, depends_on, text: capitalised(text) }
+    }
+
+    fn condition(&self, gathered: &Gathered) -> String {
+        let Some(&Some(when)) = gathered.conditions.first() else { return String::new() };
+        let alike = gathered.conditions.iter().all(|&other| other == Some(when));
+        match self.program[when].name.as_deref().filter(|_| alike).map(|name| (name, name.strip_suffix('?'))) {
+            Some((_, Some(optional))) => format!("if `{optional}` has a value, "),
+            Some((name, None)) => format!("if `{name}` holds, "),
+            None => "in some cases, ".into(),
+        }
     }
 
     fn depends_on(&self, values: &[Var]) -> Vec<String> {
@@ -214,25 +234,24 @@ impl Reporter<'_> {
 
     /// Says so plainly if what is released is a bid itself.
     fn origin(&self, gathered: &Gathered, depends_on: &[String]) -> String {
-        let is_raw =
-            |column: &&Var| gathered.values.iter().any(|&value| self.labels.are_copies(value, **column));
-        let raw: Vec<String> =
-            self.columns.iter().filter(is_raw).map(|column| self.secrets[column].clone()).collect();
+        let originals = gathered.values.iter().filter_map(|&value| self.labels.original(value));
+        let mut raw: Vec<_> = originals.filter(|var| self.columns.contains(var)).map(|var| self.secrets[&var].clone()).collect();
+        raw.dedup();
         match (&raw[..], depends_on) {
             (_, []) => " It depends on no secret.".into(),
-            ([], _) => format!(" It is worked out from {}.", listed(depends_on)),
+            ([], _) => format!(" That is worked out from {}.", listed(depends_on)),
             _ if raw.len() >= depends_on.len() => {
                 format!(" That is {}, exactly as it was sent.", listed(&raw))
             }
             _ => format!(
-                " It is worked out from {}, and holds {} exactly as it was sent.",
+                " That is worked out from {}, and holds {} exactly as it was sent.",
                 listed(depends_on),
                 listed(&raw)
             ),
         }
     }
 
-    /// The names of the results, or else of the values, without their fields.
+    /// The names of the results, without their fields.
     fn name(&self, gathered: &Gathered) -> Option<String> {
         let names = |vars: &[Var]| {
             let outermost =
@@ -243,9 +262,9 @@ impl Reporter<'_> {
             let paths: BTreeSet<&str> = paths.collect();
             let roots: BTreeSet<&str> =
                 paths.iter().filter_map(|path| path.split(['.', '[', '?']).next()).collect();
-            Vec::from_iter(if paths.len() == 1 { paths } else { roots }).join("`, `")
+            Vec::from_iter(if paths.len() == 1 { paths } else { roots }).join("` and `")
         };
-        [names(&gathered.results), names(&gathered.values)].into_iter().find(|name| !name.is_empty())
+        Some(names(&gathered.results)).filter(|name| !name.is_empty())
     }
 }
 
@@ -262,6 +281,22 @@ pub fn public_anyway(interface: &Interface) -> Vec<String> {
         facts.insert(0, format!("Each auction's {}.", listed(&parameters)));
     }
     facts
+}
+
+/// A path without the positions in its arrays, or the mark of an optional's flag.
+fn whole(path: &str) -> &str {
+    path.split(['[', '?']).next().unwrap_or(path)
+}
+
+/// The operand of a `declassify` or an `abort`, on one line.
+fn quoted(source: &str) -> String {
+    const MAX_CHARACTERS: usize = 60;
+    let words: Vec<_> = source.trim_end_matches(';').split_whitespace().skip(1).collect();
+    let operand = words[..words.iter().rposition(|&word| word == "to").unwrap_or(words.len())].join(" ");
+    match operand.char_indices().nth(MAX_CHARACTERS) {
+        Some((cut, _)) => format!("{}...", &operand[..cut]),
+        None => operand,
+    }
 }
 
 fn listed(items: &[String]) -> String {

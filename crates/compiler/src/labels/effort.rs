@@ -64,7 +64,11 @@ pub fn check_sorts(program: &Program) -> Result<(), Diagnostic> {
         }
     });
     last.map_or(Ok(()), |site| {
-        let error = Diagnostic::new("too-large", program.authored(site), "this sorts too many fields by too many keys");
+        let error = Diagnostic::new(
+            "too-large",
+            program.authored(site),
+            "this sorts too many fields by too many keys",
+        );
         Err(error.help("sort by a shorter key"))
     })
 }

@@ -8,7 +8,7 @@ use super::{
     Label,
     effort::Effort,
     formula::{Formula, Member, Principal},
-    parties::{Crossing, Parties, scope_of},
+    parties::{Crossing, Meaning, Parties, scope_of},
     written::{self, Half},
 };
 use bulkhead_language::ir::{self, Block, Clause, Op, Program, Statement, Var};
@@ -80,9 +80,14 @@ impl Labels {
         &self.solution[self.first_state + state]
     }
 
-    /// Whether two variables hold the same value, or one the rows of the other.
-    pub fn are_copies(&self, one: Var, other: Var) -> bool {
-        self.parties.origin(self.parties.name(one)) == self.parties.origin(self.parties.name(other))
+    /// Whether a formula names some party that differs from row to row.
+    pub fn varies_by_row(&self, formula: &Formula) -> bool {
+        !formula.is_anyone() && formula.principals().any(|party| !self.parties.is_fixed(party))
+    }
+
+    /// The variable of which this one is a copy or a row, unless it is a constant or a parameter.
+    pub fn original(&self, var: Var) -> Option<Var> {
+        if let Meaning::Variable(original) = self.parties.origin(self.parties.name(var)) { Some(original) } else { None }
     }
 
     /// The secrets that reach these variables without having been released to everyone on the way.

@@ -6,7 +6,6 @@ use super::{
     Labels,
     blame::Chain,
     formula::{Coalition, Formula},
-    parties::Meaning,
     words::Words,
     written::{self, Half},
 };
@@ -322,17 +321,17 @@ impl Rules<'_> {
         if written::withstands(&self.program.interface, clause).is_none() {
             return;
         }
-        match self.labels.parties.origin(self.labels.parties.name(value)) {
-            Meaning::Variable(column) if self.columns.contains(&column) => {
+        match self.labels.original(value) {
+            Some(column) if self.columns.contains(&column) => {
                 let strongest = self.labels.hardened.entry(column).or_insert_with(|| clause.clone());
                 if strongest.despite < clause.despite {
                     *strongest = clause.clone();
                 }
             }
             // Who bid, and in which slot, is signed. Constants and parameters are known to all.
-            Meaning::Variable(var) if self.headers.contains(&var) => {}
-            Meaning::Constant(_) | Meaning::Parameter(_) => {}
-            Meaning::Variable(_) | Meaning::Row(..) => self.too_strong(clause),
+            Some(var) if self.headers.contains(&var) => {}
+            None => {}
+            Some(_) => self.too_strong(clause),
         }
     }
 

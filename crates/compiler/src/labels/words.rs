@@ -90,7 +90,7 @@ impl<'a> Words<'a> {
         let members = coalition.members.iter().map(|member| match *member {
             Member::This(party) => match self.party(labels, party).as_str() {
                 "sender" => "the bid's sender".into(),
-                "each" => "each row's own party".into(),
+                "each" => "the row's own party".into(),
                 name => format!("`{name}`"),
             },
             Member::Any(role) => format!("any {}", self.role(role)),

@@ -17,13 +17,13 @@ mod survey;
 use crate::{
     Mechanism, Options,
     choreography::{Choreography, Demand},
-    labels::{Label, Labels, formula::Formula},
+    labels::{Labels, formula::Formula},
     mechanisms::{Cost, Work},
     rewrite::{self, Aliases},
 };
 use bulkhead_language::{
     Diagnostic,
-    ir::{Block, Program, SiteId, Statement, Type, Var, Variable},
+    ir::{Block, Program, Statement, Type, Var, Variable},
 };
 use sizes::Sizes;
 use std::collections::{BTreeMap, BTreeSet};
@@ -118,19 +118,8 @@ impl Draft {
         let Variable { ty, name, site, .. } = &self.program[like];
         let variable =
             Variable { ty: Type { depth, ..*ty }, name: name.clone(), site: *site, mentions: Vec::new() };
-        self.declare(variable, self.demand(like).clone(), mechanism)
-    }
-
-    /// A new variable that holds nothing.
-    fn unused(&mut self, ty: Type) -> Var {
-        let label = Label { readers: Formula::anyone(), corrupters: Formula::anyone() };
-        let variable = Variable { ty, name: None, site: SiteId(0), mentions: Vec::new() };
-        self.declare(variable, Demand { label, party: Formula::no_one() }, Mechanism::Local)
-    }
-
-    fn declare(&mut self, variable: Variable, demand: Demand, mechanism: Mechanism) -> Var {
         self.program.variables.push(variable);
-        self.demands.push(demand);
+        self.demands.push(self.demand(like).clone());
         self.mechanisms.push(mechanism);
         Var(self.demands.len() as u32 - 1)
     }

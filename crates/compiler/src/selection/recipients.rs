@@ -38,12 +38,9 @@ struct Pure<'a> {
 pub fn split(draft: &mut Draft, labels: &mut Labels) -> Vec<Recipient> {
     let (stages, sizes) = (draft.program.stages.clone(), Sizes::of(&draft.program));
     let pure = Pure::among(stages.iter().flatten());
-    let mut deliveries = deliveries(draft, labels);
     let mut replaced = BTreeMap::new();
     let mut recipients = Vec::new();
-    for output in 0..draft.program.interface.outputs.len() {
-        let Delivery { audience, values, columns } =
-            deliveries.remove(&output).unwrap_or_else(|| undelivered(draft, output));
+    for (output, Delivery { audience, values, columns }) in deliveries(draft, labels) {
         let plan = values.and_then(|values| Some((pure.cut(draft, &sizes, &audience, &values)?, values)));
         let program = match plan {
             Some(((sent, statements), values)) => {
@@ -86,13 +83,6 @@ fn deliveries(draft: &Draft, labels: &mut Labels) -> BTreeMap<usize, Delivery> {
         delivery.values.take_if(|earlier| !open || earlier != values);
     }
     deliveries
-}
-
-/// An output that no statement hands over still has columns.
-fn undelivered(draft: &mut Draft, output: usize) -> Delivery {
-    let types = draft.program.interface.outputs[output].shape.columns();
-    let columns = types.into_iter().map(|ty| (draft.unused(ty), ty.depth)).collect();
-    Delivery { audience: Formula::no_one(), values: None, columns }
 }
 
 impl<'a> Pure<'a> {

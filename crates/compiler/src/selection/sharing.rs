@@ -123,7 +123,8 @@ impl Problem<'_> {
 
     fn price(&mut self, statement: &Statement) {
         let draft = self.draft;
-        let [shared, clear] = [Mechanism::Shared, Mechanism::Replicated].map(|it| draft.cost(it, statement, &self.sizes));
+        let [shared, clear] =
+            [Mechanism::Shared, Mechanism::Replicated].map(|it| draft.cost(it, statement, &self.sizes));
         for &result in &statement.results {
             let (node, demand) = (Node::Variable(result), draft.demand(result));
             if !draft.may_hold(Mechanism::Shared, demand) {

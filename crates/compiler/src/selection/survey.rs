@@ -46,15 +46,15 @@ pub struct Survey {
 
 impl Survey {
     pub fn of(draft: &Draft) -> Self {
-    let mut survey = Self::default();
-    for (stage, statements) in draft.program.stages.iter().enumerate() {
-        for statement in statements {
-            survey.statement(draft, statement);
-            survey.note_releases(draft, statement, stage);
+        let mut survey = Self::default();
+        for (stage, statements) in draft.program.stages.iter().enumerate() {
+            for statement in statements {
+                survey.statement(draft, statement);
+                survey.note_releases(draft, statement, stage);
+            }
         }
+        survey
     }
-survey
-}
 
     pub fn source(&self, var: Var) -> Var {
         self.sources.get(&var).copied().unwrap_or(var)

@@ -82,8 +82,12 @@ impl Validator<'_> {
                     self.note_openings(statement);
                 }
                 Action::Take(vars) => {
-                    let sent = self.in_flight.remove(&at);
-                    require(sent.is_none_or(|sent| sent == self.types(vars, 0)), Flaw::Unmatched(at))?;
+                    if let Place::Recipient(_) = at {
+                        require(
+                            self.in_flight.remove(&at) == Some(self.types(vars, 0)),
+                            Flaw::Unmatched(at),
+                        )?;
+                    }
                     vars.iter().try_for_each(|&var| self.define(at, var))?;
                 }
                 Action::Give(vars) => self.give(at, vars)?,

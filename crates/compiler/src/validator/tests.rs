@@ -48,7 +48,10 @@ fn statement(choreography: &mut Choreography, wanted: impl Fn(&Op) -> bool) -> &
 /// The last column of the last input.
 fn column(choreography: &mut Choreography) -> Var {
     let last = choreography.program.interface.inputs.len() - 1;
-    *statement(choreography, |op| matches!(op, Op::Input { input, .. } if *input == last)).results.last().unwrap()
+    *statement(choreography, |op| matches!(op, Op::Input { input, .. } if *input == last))
+        .results
+        .last()
+        .unwrap()
 }
 
 #[test]
@@ -58,13 +61,21 @@ fn no_shared_variable_can_be_held_any_other_way() {
         let mut shared = Vec::new();
         for step in broken.stages.iter().flatten() {
             let Action::Run(top) = &step.action else { continue };
-            top.visit(&mut |it| shared.extend(it.results.iter().chain(it.op.body().iter().flat_map(|body| &body.parameters))));
+            top.visit(&mut |it| {
+                shared.extend(it.results.iter().chain(it.op.body().iter().flat_map(|body| &body.parameters)))
+            });
         }
-        shared.retain(|&var: &Var| broken.mechanism(var) == Mechanism::Shared && !broken.demands[var.index()].label.is_public());
+        shared.retain(|&var: &Var| {
+            broken.mechanism(var) == Mechanism::Shared && !broken.demands[var.index()].label.is_public()
+        });
         for var in shared {
             for mechanism in Mechanism::ALL {
                 broken.mechanisms[var.index()] = mechanism;
-                assert_eq!(validate(&broken).is_ok(), mechanism == Mechanism::Shared, "{var:?} as {mechanism}");
+                assert_eq!(
+                    validate(&broken).is_ok(),
+                    mechanism == Mechanism::Shared,
+                    "{var:?} as {mechanism}"
+                );
                 tried += 1;
             }
             broken.mechanisms[var.index()] = Mechanism::Shared;
@@ -80,7 +91,8 @@ fn no_step_can_be_left_out_but_a_delivery() {
             let mut broken = whole.clone();
             broken.stages[0].remove(place);
             // `price` and `transit` are each delivered twice, and the other delivery still feeds the receive.
-            let spare = matches!(&step.action, Action::Run(Statement { op: Op::Output { to: Some(_), .. }, .. }));
+            let spare =
+                matches!(&step.action, Action::Run(Statement { op: Op::Output { to: Some(_), .. }, .. }));
             assert_eq!(validate(&broken).is_ok(), spare, "{step:?}");
         }
     }
@@ -165,8 +177,12 @@ fn an_output_cannot_hand_over_a_value_before_its_declassify() {
     let found = flaw(LANE, |it| {
         let private = |op: &Op| matches!(op, Op::Output { to: Some(_), .. });
         let released = *statement(it, private).op.operands().last().unwrap();
-        let place = place_of(it, |step| matches!(&step.action, Action::Run(run) if run.results == [released]));
-        let Action::Run(Statement { op: Op::Declassify { value, .. }, .. }) = it.stages[0][place].action else { return };
+        let place =
+            place_of(it, |step| matches!(&step.action, Action::Run(run) if run.results == [released]));
+        let Action::Run(Statement { op: Op::Declassify { value, .. }, .. }) = it.stages[0][place].action
+        else {
+            return;
+        };
         *statement(it, private).op.operands_mut().pop().unwrap() = value;
     });
     assert!(matches!(found, Flaw::Misdelivered(_)));
@@ -176,7 +192,9 @@ fn an_output_cannot_hand_over_a_value_before_its_declassify() {
 fn an_abort_cannot_follow_from_a_secret() {
     let found = flaw(STAGED, |it| {
         let secret = statement(it, |op| matches!(op, Op::Equal(..))).results[0];
-        let Op::Abort { when, .. } = &mut statement(it, |op| matches!(op, Op::Abort { .. })).op else { return };
+        let Op::Abort { when, .. } = &mut statement(it, |op| matches!(op, Op::Abort { .. })).op else {
+            return;
+        };
         *when = Some(secret);
     });
     assert!(matches!(found, Flaw::SecretControl(_)));

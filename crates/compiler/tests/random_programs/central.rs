@@ -54,7 +54,11 @@ impl Coalition {
             other => panic!("an input's label names {other:?}"),
         };
         let admits = |op: &Op| matches!(op, Op::Input { input, label } if *input == bid.input && self.may_read(label, &word));
-        if self.bidders.contains(&bid.party) || statements().any(|it| admits(&it.op)) { bid.words } else { &[] }
+        if self.bidders.contains(&bid.party) || statements().any(|it| admits(&it.op)) {
+            bid.words
+        } else {
+            &[]
+        }
     }
 }
 
@@ -80,7 +84,9 @@ pub fn run(program: &Program, workload: &Workload, coalition: &Coalition) -> Run
                 let rows =
                     workload.rows.iter().filter(|row| (row.round, row.auction, workload.stage(row)) == place);
                 let Standing { bids, equivocators } = Standing::of(rows);
-                released.borrow_mut().extend(bids.iter().flat_map(|bid| coalition.readable(program, &listing.parameters, bid)));
+                released.borrow_mut().extend(
+                    bids.iter().flat_map(|bid| coalition.readable(program, &listing.parameters, bid)),
+                );
                 released.borrow_mut().extend(equivocators.iter().map(|party| party.to_word()));
                 line.record(&program.interface, auction.stage(&bids, &equivocators, &mut || RANDOM_WORD));
             }
