@@ -129,7 +129,8 @@ impl Split {
         let lines = Lines::of(source);
         let described = self.central.variables.iter().zip((0..).map(Var)).filter_map(|(variable, var)| {
             let site = self.central.authored(variable.site);
-            let binding = variable.mentions.iter().copied().min_by_key(|span| span.start.abs_diff(site.start));
+            let binding =
+                variable.mentions.iter().copied().min_by_key(|span| span.start.abs_diff(site.start));
             let mut label = words.label(&self.labels, self.labels.of(var));
             if let Some(count) = self.labels.hardening(var).and_then(|clause| clause.despite) {
                 label.insert_str(label.len() - 1, &format!(" despite {count} operators"));

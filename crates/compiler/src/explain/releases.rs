@@ -124,7 +124,8 @@ impl Reporter<'_> {
     fn input(&mut self, statement: &Statement, input: usize) {
         let (columns, name) = (&statement.results[2..], &self.program.interface.inputs[input].name);
         for &column in columns {
-            self.secrets.insert(column, format!("`{}`", whole(self.program[column].name.as_ref().unwrap_or(name))));
+            self.secrets
+                .insert(column, format!("`{}`", whole(self.program[column].name.as_ref().unwrap_or(name))));
         }
         self.columns.extend(columns);
         let sender = self.labels.party(statement.results[0], None);
@@ -173,7 +174,14 @@ impl Reporter<'_> {
         gathered.results.extend(&at.results);
     }
 
-    fn describe(&self, gathered: &Gathered, depends_on: Vec<String>, words: &Words, source: Source, line: usize) -> Release {
+    fn describe(
+        &self,
+        gathered: &Gathered,
+        depends_on: Vec<String>,
+        words: &Words,
+        source: Source,
+        line: usize,
+    ) -> Release {
         let (interface, &Gathered { kind, place, .. }) = (&self.program.interface, gathered);
         let row_by_row = self.labels.varies_by_row(&gathered.audience);
         let to = match gathered.audience.is_anyone() {
@@ -214,7 +222,8 @@ impl Reporter<'_> {
     fn condition(&self, gathered: &Gathered) -> String {
         let Some(&Some(when)) = gathered.conditions.first() else { return String::new() };
         let alike = gathered.conditions.iter().all(|&other| other == Some(when));
-        match self.program[when].name.as_deref().filter(|_| alike).map(|name| (name, name.strip_suffix('?'))) {
+        match self.program[when].name.as_deref().filter(|_| alike).map(|name| (name, name.strip_suffix('?')))
+        {
             Some((_, Some(optional))) => format!("if `{optional}` has a value, "),
             Some((name, None)) => format!("if `{name}` holds, "),
             None => "in some cases, ".into(),
@@ -235,7 +244,10 @@ impl Reporter<'_> {
     /// Says so plainly if what is released is a bid itself.
     fn origin(&self, gathered: &Gathered, depends_on: &[String]) -> String {
         let originals = gathered.values.iter().filter_map(|&value| self.labels.original(value));
-        let mut raw: Vec<_> = originals.filter(|var| self.columns.contains(var)).map(|var| self.secrets[&var].clone()).collect();
+        let mut raw: Vec<_> = originals
+            .filter(|var| self.columns.contains(var))
+            .map(|var| self.secrets[&var].clone())
+            .collect();
         raw.dedup();
         match (&raw[..], depends_on) {
             (_, []) => " It depends on no secret.".into(),

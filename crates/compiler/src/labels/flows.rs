@@ -87,7 +87,11 @@ impl Labels {
 
     /// The variable of which this one is a copy or a row, unless it is a constant or a parameter.
     pub fn original(&self, var: Var) -> Option<Var> {
-        if let Meaning::Variable(original) = self.parties.origin(self.parties.name(var)) { Some(original) } else { None }
+        if let Meaning::Variable(original) = self.parties.origin(self.parties.name(var)) {
+            Some(original)
+        } else {
+            None
+        }
     }
 
     /// The secrets that reach these variables without having been released to everyone on the way.
