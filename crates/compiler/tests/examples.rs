@@ -43,5 +43,9 @@ fn the_page_fetches_nothing_and_escapes_the_source() {
     for forbidden in ["<script", "src=", "http", "url(", "@import"] {
         assert!(!page.contains(forbidden), "{forbidden}");
     }
-    assert!(page.contains("<svg") && page.contains("<mark class=\"local\" title=\"quotes.price"));
+    assert!(
+        page.contains("<svg")
+            && page.contains("<mark class=\"local\" title=")
+            && page.contains("quotes.price: local")
+    );
 }

@@ -55,7 +55,7 @@ pub fn exhausted() -> Diagnostic {
         .help("name a role in place of many single parties")
 }
 
-pub fn check_sorts(program: &Program) -> Result<(), Diagnostic> {
+pub fn check_sorts(program: &Program) -> Result<(), Vec<Diagnostic>> {
     let (mut flows, mut last) = (0, None);
     program.visit(|statement| {
         if let Op::Sort { keys, lists } | Op::Group { keys, lists } = &statement.op {
@@ -69,6 +69,6 @@ pub fn check_sorts(program: &Program) -> Result<(), Diagnostic> {
             program.authored(site),
             "this sorts too many fields by too many keys",
         );
-        Err(error.help("sort by a shorter key"))
+        Err(vec![error.help("sort by a shorter key")])
     })
 }

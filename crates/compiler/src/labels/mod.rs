@@ -55,7 +55,7 @@ impl Label {
 
 /// Infers every label, and reports every way in which the program leaks or can be cheated.
 pub fn check(program: &Program) -> Result<Labels, Vec<Diagnostic>> {
-    effort::check_sorts(program).map_err(|error| vec![error])?;
+    effort::check_sorts(program)?;
     let mut labels = Labels::infer(program);
     let errors = rules::check(program, &mut labels);
     if labels.effort.is_exhausted() {

@@ -294,9 +294,8 @@ impl Generator {
     /// Mostly a recent one.
     fn variable(&mut self, ty: Ty) -> Option<String> {
         let fitting: Vec<_> = self.scope.iter().filter(|entry| entry.1 == ty).collect();
-        let place = (0..2)
-            .filter_map(|_| (!fitting.is_empty()).then(|| self.rng.random_range(..fitting.len())))
-            .max();
+        let place =
+            (0..2).filter(|_| !fitting.is_empty()).map(|_| self.rng.random_range(..fitting.len())).max();
         Some(fitting[place?].0.clone())
     }
 
