@@ -22,8 +22,13 @@ without an abort: Commonware lets that task run on, and we stop it.
 ## Links
 Mutual TLS 1.3 on raw Ed25519 keys, so an identity is 32 bytes and there is no certificate to expire. `tokio-rustls` does
 the handshake only. After it we drive rustls ourselves, so that the socket is read and written 256 KiB at a time, through
-one buffer for each thread and not for each link, and the session's lock is never held during a system call. The plain
-`tokio-rustls` stream was not measured against this.
+one buffer for each thread and not for each link. The plain `tokio-rustls` stream was not measured against this.
+
+The first version made two copies too many: it gathered the ciphertext before writing it, and it parked all that followed
+a frame in a growing buffer, which a profile of the joint computation showed to be the largest caller of `memmove`.
+Without them, three alternating runs of 256 KiB frames on a very busy machine (load 55) gave 1.55, 1.09 and 0.98 GB/s
+against 0.89, 0.95 and 0.90. Frames of 200 bytes were no faster: 2.4 to 3.1 million a second against 3.0 to 3.6. The
+figures below are the first version's.
 
 Sending never waits: a frame goes into a queue with a limit in bytes, or is dropped. That is what keeps a paused peer
 from stalling the other five, and it is why every protocol above must retry. A writer takes all that is queued at once,

@@ -1,27 +1,29 @@
 //! Frames over a TLS session: each is its length, in four little-endian bytes, and then its bytes.
 //!
-//! The two halves share the session but never hold it during a system call. They read and write the
-//! socket in large pieces, and an idle connection holds no buffer of ours.
+//! The two halves share the session, and never hold it while they wait. They read and write the socket
+//! in large pieces, and an idle connection holds no buffer of ours.
 
 use crate::backend::{Attempt, Connection, Reader, Writer};
 use bulkhead_primitives::PublicKey;
-use bytes::{Buf, Bytes, BytesMut};
+use bytes::{Buf, Bytes};
 use parking_lot::Mutex;
 use std::{
     cell::RefCell,
-    io::{self, BufRead, Write},
+    collections::VecDeque,
+    io::{self, BufRead, IoSlice, Write},
     pin::Pin,
     sync::Arc,
     task::{Context, Poll, ready},
 };
 use tokio::{
-    io::{AsyncRead, AsyncWriteExt, ReadBuf},
+    io::{AsyncRead, ReadBuf},
     net::{
         TcpStream,
         tcp::{OwnedReadHalf, OwnedWriteHalf},
     },
 };
 
+const LENGTH_BYTES: usize = 4;
 /// How much is read or written with one system call.
 const PIECE_BYTES: usize = 256 << 10;
 /// Smaller pieces of plaintext are gathered, so that they share TLS records.
@@ -36,7 +38,7 @@ type Session = Arc<Mutex<rustls::Connection>>;
 pub fn split(peer: PublicKey, socket: TcpStream, mut session: rustls::Connection) -> io::Result<Connection> {
     session.set_buffer_limit(None);
     let mut frames = Frames::default();
-    frames.absorb(&mut session)?;
+    frames.absorb(&mut session, 0)?;
     let session = Arc::new(Mutex::new(session));
     let (inward, outward) = socket.into_split();
     Ok(Connection {
@@ -50,52 +52,63 @@ pub fn split(peer: PublicKey, socket: TcpStream, mut session: rustls::Connection
 /// a small one does not keep its neighbours.
 #[derive(Default)]
 struct Frames {
+    whole: VecDeque<Bytes>,
     /// The frame being filled, and its full length.
     current: Option<(Vec<u8>, usize)>,
-    beyond: BytesMut,
+    /// All from a length that is incomplete, or over the limit. The limit may be raised before its turn.
+    undecided: Vec<u8>,
 }
 
 impl Frames {
-    fn absorb(&mut self, session: &mut rustls::Connection) -> io::Result<()> {
+    fn absorb(&mut self, session: &mut rustls::Connection, frame_bytes_max: usize) -> io::Result<()> {
         let mut waiting = session.process_new_packets().map_err(io::Error::other)?.plaintext_bytes_to_read();
         let mut plaintext = session.reader();
         while waiting > 0 {
             let chunk = plaintext.fill_buf()?;
-            let taken = fill(&mut self.current, chunk);
-            self.beyond.extend_from_slice(&chunk[taken..]);
             let length = chunk.len();
+            self.cut(chunk, frame_bytes_max);
             plaintext.consume(length);
             waiting -= length;
         }
         Ok(())
     }
 
-    fn next(&mut self, frame_bytes_max: usize) -> io::Result<Option<Bytes>> {
-        if self.current.is_none() {
-            let Ok(length) = self.beyond.try_get_u32_le().map(|length| length as usize) else {
-                return Ok(None);
+    fn cut(&mut self, mut bytes: &[u8], frame_bytes_max: usize) {
+        while !bytes.is_empty() {
+            let (mut frame, length) = match (self.current.take(), length_of(bytes)) {
+                (Some(current), _) => current,
+                (None, Some(length)) if length <= frame_bytes_max && self.undecided.is_empty() => {
+                    bytes.advance(LENGTH_BYTES);
+                    (Vec::with_capacity(length), length)
+                }
+                (None, _) => return self.undecided.extend_from_slice(bytes),
             };
-            if length > frame_bytes_max {
+            let taken = bytes.len().min(length - frame.len());
+            frame.extend_from_slice(&bytes[..taken]);
+            bytes.advance(taken);
+            match frame.len() == length {
+                true => self.whole.push_back(frame.into()),
+                false => self.current = Some((frame, length)),
+            }
+        }
+    }
+
+    fn next(&mut self, frame_bytes_max: usize) -> io::Result<Option<Bytes>> {
+        if self.whole.is_empty() {
+            self.whole.shrink_to(4);
+            if let Some(length) = length_of(&self.undecided).filter(|length| *length > frame_bytes_max) {
                 tracing::warn!(length, frame_bytes_max, "a peer's frame is over the limit");
                 return Err(io::Error::new(io::ErrorKind::InvalidData, "a frame is over the limit"));
             }
-            self.current = Some((Vec::with_capacity(length), length));
-            let taken = fill(&mut self.current, &self.beyond);
-            self.beyond.advance(taken);
-            if self.beyond.is_empty() {
-                self.beyond = BytesMut::new();
-            }
+            let undecided = std::mem::take(&mut self.undecided);
+            self.cut(&undecided, frame_bytes_max);
         }
-        Ok(self.current.take_if(|(frame, length)| frame.len() == *length).map(|(frame, _)| frame.into()))
+        Ok(self.whole.pop_front())
     }
 }
 
-/// Says how many of the bytes the frame had room for.
-fn fill(current: &mut Option<(Vec<u8>, usize)>, bytes: &[u8]) -> usize {
-    let Some((frame, length)) = current else { return 0 };
-    let taken = bytes.len().min(*length - frame.len());
-    frame.extend_from_slice(&bytes[..taken]);
-    taken
+fn length_of(frame: &[u8]) -> Option<usize> {
+    frame.first_chunk().map(|length| u32::from_le_bytes(*length) as usize)
 }
 
 struct Inward {
@@ -105,7 +118,12 @@ struct Inward {
 }
 
 impl Inward {
-    fn poll_piece(&mut self, context: &mut Context, scratch: &mut [u8]) -> Poll<io::Result<()>> {
+    fn poll_piece(
+        &mut self,
+        context: &mut Context,
+        scratch: &mut [u8],
+        frame_bytes_max: usize,
+    ) -> Poll<io::Result<()>> {
         let mut piece = ReadBuf::new(scratch);
         ready!(Pin::new(&mut self.socket).poll_read(context, &mut piece))?;
         let mut ciphertext = piece.filled();
@@ -114,7 +132,7 @@ impl Inward {
             if session.read_tls(&mut ciphertext)? == 0 {
                 return Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into()));
             }
-            self.frames.absorb(&mut session)?;
+            self.frames.absorb(&mut session, frame_bytes_max)?;
             if ciphertext.is_empty() {
                 return Poll::Ready(Ok(()));
             }
@@ -128,7 +146,7 @@ impl Reader for Inward {
             if let Some(frame) = self.frames.next(frame_bytes_max)? {
                 return Poll::Ready(Ok(frame));
             }
-            ready!(CIPHERTEXT.with_borrow_mut(|scratch| self.poll_piece(context, scratch)))?;
+            ready!(CIPHERTEXT.with_borrow_mut(|scratch| self.poll_piece(context, scratch, frame_bytes_max)))?;
         }
     }
 }
@@ -141,17 +159,36 @@ struct Outward {
 impl Outward {
     /// Encrypts and writes the gathered bytes, and then the large piece.
     async fn flush(&mut self, gathered: &mut Vec<u8>, large: &[u8]) -> io::Result<()> {
-        let mut ciphertext = Vec::with_capacity((gathered.len() + large.len()) * 129 / 128 + 64);
-        {
-            let mut session = self.session.lock();
-            session.writer().write_all(gathered)?;
-            session.writer().write_all(large)?;
-            while session.wants_write() {
-                session.write_tls(&mut ciphertext)?;
+        self.session.lock().writer().write_all(gathered)?;
+        self.session.lock().writer().write_all(large)?;
+        gathered.clear();
+        while self.session.lock().wants_write() {
+            self.socket.writable().await?;
+            match self.session.lock().write_tls(&mut Unwaiting(&self.socket)) {
+                Err(error) if error.kind() != io::ErrorKind::WouldBlock => return Err(error),
+                _ => {}
             }
         }
-        gathered.clear();
-        self.socket.write_all(&ciphertext).await
+        // A peer that keeps up would otherwise have this thread to itself.
+        tokio::task::consume_budget().await;
+        Ok(())
+    }
+}
+
+/// Lets rustls hand its records straight to the kernel.
+struct Unwaiting<'a>(&'a OwnedWriteHalf);
+
+impl Write for Unwaiting<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.try_write(bytes)
+    }
+
+    fn write_vectored(&mut self, records: &[IoSlice]) -> io::Result<usize> {
+        self.0.try_write_vectored(records)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }
 
@@ -171,5 +208,24 @@ impl Writer for Outward {
             }
             self.flush(&mut gathered, &[]).await
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn frames_come_out_the_same_wherever_the_stream_is_split_and_the_limit_is_that_of_their_turn() {
+        let stream = b"\x01\0\0\0a\0\0\0\0\x03\0\0\0bcd\x04\0\0\0";
+        for place in 0..stream.len() {
+            let mut frames = Frames::default();
+            frames.cut(&stream[..place], 1);
+            frames.cut(&stream[place..], 1);
+            for (frame, limit) in [("a", 1), ("", 1), ("bcd", 3)] {
+                assert_eq!(frames.next(limit).unwrap().unwrap(), frame);
+            }
+            assert!(frames.next(3).is_err());
+        }
     }
 }
