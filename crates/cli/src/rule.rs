@@ -3,7 +3,7 @@
 use crate::files;
 use anyhow::{Result, anyhow};
 use bulkhead_compiler::{Network, Options, Split};
-use bulkhead_language::{Diagnostic, Source};
+use bulkhead_language::{Diagnostic, Source, ir::Program};
 use std::{io::IsTerminal, path::Path};
 
 /// What the compiler's choice of mechanisms depends on, besides the program.
@@ -44,10 +44,18 @@ impl RuleFile {
     pub fn source(&self) -> Source<'_> {
         Source { path: &self.path, text: &self.text }
     }
+
+    /// The program as one trusted party would run it, with its labels unchecked.
+    pub fn central(&self) -> Result<Program> {
+        bulkhead_language::lower(&self.text).map_err(|errors| refusal(&errors, self.source()))
+    }
 }
 
-/// A refusal is all its errors, ready for standard error.
 pub fn split(source: Source, options: Options) -> Result<Split> {
-    Split::of(source.text, options)
-        .map_err(|errors| anyhow!(Diagnostic::render_all(&errors, source, std::io::stderr().is_terminal())))
+    Split::of(source.text, options).map_err(|errors| refusal(&errors, source))
+}
+
+/// All of a program's errors, ready for standard error.
+fn refusal(errors: &[Diagnostic], source: Source) -> anyhow::Error {
+    anyhow!(Diagnostic::render_all(errors, source, std::io::stderr().is_terminal()))
 }

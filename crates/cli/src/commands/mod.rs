@@ -21,11 +21,13 @@ macro_rules! subcommands {
 pub mod check;
 pub mod compile;
 pub mod explain;
+pub mod lsp;
 
 // For trying a rule on one machine.
 pub mod audit;
 pub mod demo;
 pub mod eval;
+pub mod generate;
 pub mod load;
 pub mod merge;
 pub mod run;
@@ -53,6 +55,8 @@ subcommands! {
     Check => check,
     Explain => explain,
     Compile => compile,
+    Lsp => lsp,
+    Generate => generate,
     Eval => eval,
 
     // For trying a rule on one machine.

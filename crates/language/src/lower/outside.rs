@@ -346,6 +346,7 @@ impl<'a> Lowerer<'a> {
         let stage =
             self.outside_bodies("an output", "build a table with `by_sender`, and `output` it `to each`")?;
         let value = self.expression(value).and_then(|value| self.settle(value))?;
+        self.christen(&value, &name.node, name.span);
         self.fresh(
             "output",
             name,

@@ -1,0 +1,43 @@
+use crate::rule::RuleFile;
+use anyhow::Result;
+use bulkhead_workload::Arbitrary;
+use std::path::PathBuf;
+
+/// Make up a workload for any program, for `eval` and `run`
+///
+/// Bids are drawn from the program's types, with many ties and extreme values, and some silence, replacements
+/// and withdrawals. For traffic like Tidewater's, use acceptance/generate.py.
+#[derive(Debug, clap::Args)]
+pub struct Arguments {
+    /// The program
+    file: PathBuf,
+    /// The folder to write
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+    /// How many rounds
+    #[arg(long, value_name = "N", default_value_t = 2, value_parser = clap::value_parser!(u64).range(1..=10_000))]
+    rounds: u64,
+    /// How many auctions in each round
+    #[arg(long, value_name = "N", default_value_t = 6, value_parser = clap::value_parser!(u32).range(1..=1_000_000))]
+    auctions: u32,
+    /// How many members in each family
+    #[arg(long, value_name = "N", default_value_t = 4, value_parser = clap::value_parser!(u32).range(1..=100_000))]
+    members: u32,
+    /// The most bids that a party holds for one input
+    #[arg(long, value_name = "N", default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..))]
+    slots: u8,
+    /// The share of bids that are signed twice, from 0 to 1
+    #[arg(long, value_name = "SHARE", default_value_t = 0.0)]
+    equivocate: f64,
+    /// The same seed makes the same bids
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+}
+
+pub fn run(Arguments { file, out, rounds, auctions, members, slots, equivocate, seed }: Arguments) -> Result<()> {
+    let plan = Arbitrary { rounds, auctions, members, slots, equivocate, seed, ..Arbitrary::default() };
+    let workload = plan.generate(&RuleFile::read(&file)?.central()?.interface);
+    workload.write(&out)?;
+    let (bids, auctions) = (workload.rows.len(), workload.auctions.len());
+    crate::print(format_args!("{} has {bids} bids for {auctions} auctions\n", out.display()))
+}
