@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod audit;
+mod documents;
 mod lasting;
 mod processes;
 mod run;

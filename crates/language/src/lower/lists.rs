@@ -144,9 +144,10 @@ impl<'a> Lowerer<'a> {
             keys.push(self.dense(list.present, Term::UNIT)?.present);
         }
         // Only scalars can be moved under secret keys. A row's own lists are fetched by its place afterwards.
-        let places = self.places(list);
-        let flat = list.columns().into_iter().filter(|&column| self.builder.ty(column).depth == 1);
-        let lists = distinct(flat.chain([places]));
+        let (flat, nested): (Vec<_>, Vec<_>) =
+            distinct(list.columns()).into_iter().partition(|&column| self.builder.ty(column).depth == 1);
+        let places = (!nested.is_empty()).then(|| self.places(list));
+        let lists = distinct(flat.into_iter().chain(places));
         let types: Vec<_> = lists.iter().map(|&list| self.builder.ty(list)).collect();
         let results = if grouped {
             self.builder.emit(Op::Group { keys, lists: lists.clone() }, types.into_iter().map(|ty| ty.list()))
@@ -154,15 +155,15 @@ impl<'a> Lowerer<'a> {
             self.builder.emit(Op::Sort { keys, lists: lists.clone() }, types)
         };
         let mut moved: HashMap<Var, Var> = lists.into_iter().zip(results).collect();
-        for column in list.columns() {
-            let result = match moved.get(&column) {
-                Some(&result) => result,
-                None => self.gather(column, moved[&places])?,
-            };
-            self.builder.inherit(result, column);
-            moved.insert(column, result);
+        if let Some(places) = places.map(|places| moved[&places]) {
+            for column in nested {
+                moved.insert(column, self.gather(column, places)?);
+            }
         }
-        Ok(list.substitute(&mut |column| moved[&column]))
+        Ok(list.substitute(&mut |column| {
+            self.builder.inherit(moved[&column], column);
+            moved[&column]
+        }))
     }
 
     fn gather(&mut self, column: Var, places: Var) -> Lowered<Var> {
