@@ -1,6 +1,6 @@
 //! The documents for a rule's author, followed to the letter.
 
-use crate::bulkhead;
+use crate::{Turn, bulkhead};
 use bulkhead_compiler::{Options, compile};
 use std::{fs, path::Path};
 
@@ -40,8 +40,7 @@ fn type_in(folder: &Path, command: &str, shown: &str) {
 
 #[test]
 fn the_tutorial_works() {
-    TURN
-    let folder = tempfile::tempdir().unwrap();
+    let (_turn, folder) = (Turn::take(), tempfile::tempdir().unwrap());
     for (kind, file, text) in blocks(TUTORIAL) {
         let path = folder.path().join(file);
         match kind {
