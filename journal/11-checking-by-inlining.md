@@ -36,7 +36,7 @@ Chains within parentheses within chains multiply. The parser therefore measures 
   that takes real branches.
 - Damaged examples and random ill-typed expressions must give an error, or a core program that passes a separate check of
   scopes and types and then runs.
-- Once, with `PROPTEST_CASES=12000` (12,000 imperative programs, and 192,000 each of the other two kinds), nothing failed.
+- Once, with `PROPTEST_CASES=12000`, nothing failed.
   These tests have not found a bug in lowering so far, which says less than it would if they had.
 - The four rules agreed with `acceptance/oracle.py` at the first run, on 800 auctions each with equivocators.
 - `bulkhead eval` takes 2.5 s for a burst round of 1.9 million offers, reading the CSV included, on a busy shared machine.

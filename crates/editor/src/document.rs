@@ -3,8 +3,8 @@
 use bulkhead_compiler::{Options, Split, explain::Variable};
 use bulkhead_language::{Diagnostic, Mark, Source, Span};
 use lsp_types::{
-    DiagnosticRelatedInformation, DiagnosticSeverity, Hover, HoverContents, Location, MarkupContent, MarkupKind,
-    NumberOrString, Position, Range, Uri,
+    DiagnosticRelatedInformation, DiagnosticSeverity, Hover, HoverContents, Location, MarkupContent,
+    MarkupKind, NumberOrString, Position, Range, Uri,
 };
 
 /// A large array, or a function with many calls, would fill the screen.
@@ -28,10 +28,15 @@ impl Document {
 
     fn diagnostic(&self, error: &Diagnostic, uri: &Uri) -> lsp_types::Diagnostic {
         let help = error.help.iter().map(|help| format!("help: {help}"));
-        let lines = [&error.message, &error.primary.text].into_iter().chain(&error.notes).cloned().chain(help);
-        let related = error.related.iter().filter(|mark| mark.span.is_authored()).map(|Mark { span, text }| {
-            DiagnosticRelatedInformation { location: Location::new(uri.clone(), self.range(*span)), message: text.clone() }
-        });
+        let lines =
+            [&error.message, &error.primary.text].into_iter().chain(&error.notes).cloned().chain(help);
+        let related =
+            error.related.iter().filter(|mark| mark.span.is_authored()).map(|Mark { span, text }| {
+                DiagnosticRelatedInformation {
+                    location: Location::new(uri.clone(), self.range(*span)),
+                    message: text.clone(),
+                }
+            });
         lsp_types::Diagnostic {
             range: self.range(error.primary.span),
             severity: Some(DiagnosticSeverity::ERROR),
@@ -47,14 +52,17 @@ impl Document {
     pub fn hover(&self, position: Position) -> Option<Hover> {
         let (variables, offset) = (self.verdict.as_ref().ok()?, self.offset(position)?);
         let mentions = variables.iter().flat_map(|variable| &variable.mentions);
-        let span = *mentions.filter(|span| span.range().contains(&offset)).min_by_key(|span| span.range().len())?;
-        let mut rows: Vec<_> = variables.iter().filter(|variable| variable.mentions.contains(&span)).map(row).collect();
+        let span =
+            *mentions.filter(|span| span.range().contains(&offset)).min_by_key(|span| span.range().len())?;
+        let mut rows: Vec<_> =
+            variables.iter().filter(|variable| variable.mentions.contains(&span)).map(row).collect();
         rows.dedup();
         if rows.len() > MAX_HOVER_ROWS {
             let hidden = rows.drain(MAX_HOVER_ROWS..).count();
             rows.push(format!("and {hidden} more"));
         }
-        let contents = MarkupContent { kind: MarkupKind::Markdown, value: format!("```\n{}\n```", rows.join("\n")) };
+        let contents =
+            MarkupContent { kind: MarkupKind::Markdown, value: format!("```\n{}\n```", rows.join("\n")) };
         Some(Hover { contents: HoverContents::Markup(contents), range: Some(self.range(span)) })
     }
 

@@ -12,7 +12,8 @@ use lsp_server::{ErrorCode, Message, Notification, Request, Response};
 use lsp_types::{
     HoverParams, PublishDiagnosticsParams, ServerCapabilities, TextDocumentSyncKind, Uri,
     notification::{
-        DidChangeTextDocument, DidCloseTextDocument, DidOpenTextDocument, Notification as Kind, PublishDiagnostics,
+        DidChangeTextDocument, DidCloseTextDocument, DidOpenTextDocument, Notification as Kind,
+        PublishDiagnostics,
     },
     request::{HoverRequest, Request as _},
 };
@@ -64,7 +65,8 @@ impl Server {
     fn note(&mut self, notification: &Notification) -> Option<Notification> {
         let (uri, text) = change(notification)?;
         self.documents.remove(uri.as_str());
-        let document = text.map(|text| &*self.documents.entry(uri.to_string()).or_insert(Document::new(text)));
+        let document =
+            text.map(|text| &*self.documents.entry(uri.to_string()).or_insert(Document::new(text)));
         let diagnostics = document.map_or(Vec::new(), |document| document.diagnostics(&uri));
         let published = PublishDiagnosticsParams { uri, diagnostics, version: None };
         Some(Notification::new(PublishDiagnostics::METHOD.into(), published))

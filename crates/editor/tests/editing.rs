@@ -20,12 +20,16 @@ impl Editor {
     }
 
     fn ask(&self, method: &str, params: Json) -> Json {
-        self.0.sender.send(Message::from(Request::new(1.into(), method.into(), params))).expect("the server is there");
+        self.0
+            .sender
+            .send(Message::from(Request::new(1.into(), method.into(), params)))
+            .expect("the server is there");
         self.hear()
     }
 
     fn errors_after_typing(&self, text: &str) -> Json {
-        let change = json!({ "textDocument": { "uri": URI, "version": 2 }, "contentChanges": [{ "text": text }] });
+        let change =
+            json!({ "textDocument": { "uri": URI, "version": 2 }, "contentChanges": [{ "text": text }] });
         self.tell("textDocument/didChange", change);
         self.hear()["params"]["diagnostics"].clone()
     }
@@ -33,7 +37,8 @@ impl Editor {
     /// Hovers over the last character of the first `words` in the lane rule.
     fn hover(&self, words: &str) -> Json {
         let position = position(LANE, LANE.find(words).expect("those words") + words.len() - 1);
-        let hover = self.ask("textDocument/hover", json!({ "textDocument": { "uri": URI }, "position": position }));
+        let hover =
+            self.ask("textDocument/hover", json!({ "textDocument": { "uri": URI }, "position": position }));
         hover["result"]["contents"]["value"].clone()
     }
 }
@@ -47,7 +52,10 @@ fn with_lane_open(test: impl FnOnce(&Editor)) {
     let (server, client) = Connection::memory();
     let server = std::thread::spawn(move || serve(&server));
     let editor = Editor(client);
-    assert_eq!(editor.ask("initialize", json!({ "capabilities": {} }))["result"]["capabilities"]["hoverProvider"], true);
+    assert_eq!(
+        editor.ask("initialize", json!({ "capabilities": {} }))["result"]["capabilities"]["hoverProvider"],
+        true
+    );
     editor.tell("initialized", json!({}));
     let document = json!({ "uri": URI, "languageId": "bulkhead", "version": 1, "text": LANE });
     editor.tell("textDocument/didOpen", json!({ "textDocument": document }));
@@ -81,7 +89,10 @@ fn columns_are_counted_in_utf16() {
 #[test]
 fn hovering_shows_a_label_and_a_mechanism() {
     with_lane_open(|editor| {
-        assert_eq!(editor.hover("offer.fuel"), "```\noffer.fuel: u16 {read: sender, trust: sender}  local\n```");
+        assert_eq!(
+            editor.hover("offer.fuel"),
+            "```\noffer.fuel: u16 {read: sender, trust: sender}  local\n```"
+        );
         assert!(editor.hover("let [best").as_str().unwrap().contains("best.price: u32"));
         assert_eq!(editor.hover("// One load"), Json::Null);
     });
@@ -98,8 +109,10 @@ fn nonsense_is_answered_and_survived() {
 
 #[test]
 fn the_grammar_colours_every_keyword() {
-    let grammar: Json = serde_json::from_str(include_str!("../../../editors/vscode/bulkhead.tmLanguage.json")).unwrap();
-    let patterns = grammar["patterns"].as_array().unwrap().iter().filter_map(|pattern| pattern["match"].as_str());
+    let grammar: Json =
+        serde_json::from_str(include_str!("../../../editors/vscode/bulkhead.tmLanguage.json")).unwrap();
+    let patterns =
+        grammar["patterns"].as_array().unwrap().iter().filter_map(|pattern| pattern["match"].as_str());
     let words: Vec<_> = patterns.flat_map(|pattern| pattern.split(['(', '|', ')'])).collect();
     assert_eq!(KEYWORDS.iter().find(|keyword| !words.contains(keyword)), None);
 }

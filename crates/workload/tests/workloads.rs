@@ -15,7 +15,8 @@ fn in_repository(path: &str) -> PathBuf {
 }
 
 fn example(name: &str) -> Program {
-    let text = fs::read_to_string(in_repository(&format!("examples/{name}.bh"))).expect("the example is there");
+    let text =
+        fs::read_to_string(in_repository(&format!("examples/{name}.bh"))).expect("the example is there");
     lower(&text).expect("the example is well typed")
 }
 
@@ -31,7 +32,8 @@ fn python(script: &str, folder: &Path, options: &str) -> String {
 #[track_caller]
 fn agrees_with_the_oracle(program: &Program, folder: &Path) -> Vec<Line> {
     let oracle = python("acceptance/oracle.py", folder, "");
-    let expected: Vec<Line> = oracle.lines().map(|line| serde_json::from_str(line).expect("a result")).collect();
+    let expected: Vec<Line> =
+        oracle.lines().map(|line| serde_json::from_str(line).expect("a result")).collect();
     let lines = evaluate(program, &Workload::read(folder, &program.interface).expect("a workload"), 0);
     if let [first, ..] = &compare(&expected, &lines)[..] {
         panic!("{}:\n{first}", program.interface.name);
@@ -43,11 +45,16 @@ fn agrees_with_the_oracle(program: &Program, folder: &Path) -> Vec<Line> {
 fn the_rules_agree_with_the_oracle_on_its_own_workloads() {
     for rule in RULES {
         let folder = tempfile::tempdir().unwrap();
-        let options = format!("--rule {rule} --rounds 2 --auctions 150 --bids 25 --shippers 30 --equivocate 0.02");
+        let options =
+            format!("--rule {rule} --rounds 2 --auctions 150 --bids 25 --shippers 30 --equivocate 0.02");
         python("acceptance/generate.py", folder.path(), &options);
         let lines = agrees_with_the_oracle(&example(rule), folder.path());
         assert_eq!(lines.len(), 300);
-        assert_eq!(lines.iter().any(|line| line.guilty().is_some()), matches!(rule, "lane" | "capacity"), "{rule}");
+        assert_eq!(
+            lines.iter().any(|line| line.guilty().is_some()),
+            matches!(rule, "lane" | "capacity"),
+            "{rule}"
+        );
     }
 }
 
@@ -66,21 +73,35 @@ fn the_rules_agree_with_the_oracle_at_the_edges() {
 fn our_traffic_is_like_the_generators() {
     for rule in RULES {
         let (program, folder) = (example(rule), tempfile::tempdir().unwrap());
-        python("acceptance/generate.py", folder.path(), &format!("--rule {rule} --auctions 1000 --bids 20 --shippers 40"));
+        python(
+            "acceptance/generate.py",
+            folder.path(),
+            &format!("--rule {rule} --auctions 1000 --bids 20 --shippers 40"),
+        );
         let theirs = Workload::read(folder.path(), &program.interface).unwrap();
         let plan = Tidewater { auctions: 1_000, bids: 20, shippers: 40, ..Tidewater::default() };
         let figures = |workload: &Workload| {
             let total = |amount: fn(&_) -> u64| workload.rows.iter().map(amount).sum::<u64>() as f64;
-            [total(|_| 1), total(|row| row.at_ms), total(|row| row.words.iter().flatten().sum()), total(|row| row.version - 1)]
+            [
+                total(|_| 1),
+                total(|row| row.at_ms),
+                total(|row| row.words.iter().flatten().sum()),
+                total(|row| row.version - 1),
+            ]
         };
         let (ours, theirs) = (figures(&plan.generate(&program.interface).unwrap()), figures(&theirs));
-        assert!(ours.iter().zip(theirs).all(|(ours, theirs)| (ours / theirs - 1.0).abs() < 0.15), "{rule}: {ours:?} {theirs:?}");
+        assert!(
+            ours.iter().zip(theirs).all(|(ours, theirs)| (ours / theirs - 1.0).abs() < 0.15),
+            "{rule}: {ours:?} {theirs:?}"
+        );
     }
 }
 
 #[test]
 fn a_workload_comes_back_from_its_folder() {
-    for name in ["lane", "best_and_final", "viaduct/battleship", "viaduct/interval", "viaduct/betting_millionaires"] {
+    for name in
+        ["lane", "best_and_final", "viaduct/battleship", "viaduct/interval", "viaduct/betting_millionaires"]
+    {
         let (interface, folder) = (example(name).interface, tempfile::tempdir().unwrap());
         let mut written = Arbitrary { equivocate: 0.1, ..Arbitrary::default() }.generate(&interface);
         written.write(folder.path()).unwrap();
@@ -99,16 +120,30 @@ fn a_bad_folder_is_refused_with_the_place_and_the_reason() {
         let error = Workload::read(folder.path(), &interface).unwrap_err().to_string();
         error.replace(&format!("{}/", folder.path().display()), "")
     };
-    let terms = |row: &str| refusal("terms.csv", &format!("round,auction,party,slot,version,at_ms,reserve,max_transit\n{row}\n"));
+    let terms = |row: &str| {
+        refusal("terms.csv", &format!("round,auction,party,slot,version,at_ms,reserve,max_transit\n{row}\n"))
+    };
     assert_eq!(
         terms("0,0,shipper-0,0,1,0,5,256"),
         "terms.csv, line 2: in `max_transit`: expected a whole number from 0 to 255, found 256"
     );
-    assert_eq!(terms("0,0,shipper-9,0,1,0,5,5"), "terms.csv, line 2: `shipper-9` is not among the parties of workload.json");
-    assert_eq!(terms("0,6,shipper-0,0,1,0,5,5"), "terms.csv, line 2: auctions.csv has no auction 6 in round 0");
-    assert_eq!(terms("0,0,shipper-0,300,1,0,5,5"), "terms.csv, line 2: `slot` must be a whole number that fits a u8, not `300`");
+    assert_eq!(
+        terms("0,0,shipper-9,0,1,0,5,5"),
+        "terms.csv, line 2: `shipper-9` is not among the parties of workload.json"
+    );
+    assert_eq!(
+        terms("0,6,shipper-0,0,1,0,5,5"),
+        "terms.csv, line 2: auctions.csv has no auction 6 in round 0"
+    );
+    assert_eq!(
+        terms("0,0,shipper-0,300,1,0,5,5"),
+        "terms.csv, line 2: `slot` must be a whole number that fits a u8, not `300`"
+    );
     assert!(terms("0,0").contains("line: 2"));
-    assert_eq!(refusal("auctions.csv", "round,auction\n"), "auctions.csv: the first line must be `round,auction,shipper,miles`");
+    assert_eq!(
+        refusal("auctions.csv", "round,auction\n"),
+        "auctions.csv: the first line must be `round,auction,shipper,miles`"
+    );
     assert_eq!(
         refusal("auctions.csv", "round,auction,shipper,miles\n0,0,carrier-0,1\n"),
         "auctions.csv, line 2: in `shipper`: expected a party such as \"shipper-0\", found \"carrier-0\""

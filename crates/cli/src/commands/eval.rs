@@ -20,5 +20,7 @@ pub struct Arguments {
 pub fn run(Arguments { file, workload, seed }: Arguments) -> Result<()> {
     let program = RuleFile::read(&file)?.central()?;
     let workload = Workload::read(&workload, &program.interface)?;
-    crate::print(evaluate(&program, &workload, seed).iter().map(|line| format!("{line}\n")).collect::<String>())
+    crate::print(
+        evaluate(&program, &workload, seed).iter().map(|line| format!("{line}\n")).collect::<String>(),
+    )
 }

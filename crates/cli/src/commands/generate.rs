@@ -34,7 +34,9 @@ pub struct Arguments {
     seed: u64,
 }
 
-pub fn run(Arguments { file, out, rounds, auctions, members, slots, equivocate, seed }: Arguments) -> Result<()> {
+pub fn run(
+    Arguments { file, out, rounds, auctions, members, slots, equivocate, seed }: Arguments,
+) -> Result<()> {
     let plan = Arbitrary { rounds, auctions, members, slots, equivocate, seed, ..Arbitrary::default() };
     let workload = plan.generate(&RuleFile::read(&file)?.central()?.interface);
     workload.write(&out)?;

@@ -20,7 +20,8 @@ fn blocks(page: &str) -> impl Iterator<Item = (&str, &str, &str)> {
 fn abridges(shown: &str, printed: &str) -> bool {
     let mut pieces = shown.split("...").map(str::trim);
     let after_first = printed.trim().strip_prefix(pieces.next().unwrap());
-    let rest = after_first.and_then(|rest| pieces.try_fold(rest, |rest, piece| Some(rest.split_once(piece)?.1)));
+    let rest =
+        after_first.and_then(|rest| pieces.try_fold(rest, |rest, piece| Some(rest.split_once(piece)?.1)));
     rest.is_some_and(|rest| rest.is_empty() || shown.trim().ends_with("..."))
 }
 
@@ -50,7 +51,9 @@ fn the_tutorial_works() {
                 }
             }
             "diff" => {
-                let side = |sign| text.lines().filter_map(|line| line.strip_prefix(sign)).collect::<Vec<_>>().join("\n");
+                let side = |sign| {
+                    text.lines().filter_map(|line| line.strip_prefix(sign)).collect::<Vec<_>>().join("\n")
+                };
                 fs::write(&path, fs::read_to_string(&path).unwrap().replace(&side('-'), &side('+'))).unwrap();
             }
             _ => fs::create_dir_all(path.parent().unwrap()).and_then(|()| fs::write(&path, text)).unwrap(),
@@ -69,7 +72,9 @@ fn the_programs_in_the_reference_are_accepted() {
 
 #[test]
 fn the_reference_lists_the_whole_library() {
-    let names = bulkhead_language::STD.lines().filter_map(|line| Some(line.strip_prefix("fn ")?.split_once('(')?.0));
-    let missing: Vec<_> = names.filter(|name| !name.starts_with('_') && !REFERENCE.contains(&format!("`{name}("))).collect();
+    let names =
+        bulkhead_language::STD.lines().filter_map(|line| Some(line.strip_prefix("fn ")?.split_once('(')?.0));
+    let missing: Vec<_> =
+        names.filter(|name| !name.starts_with('_') && !REFERENCE.contains(&format!("`{name}("))).collect();
     assert_eq!(missing, [""; 0]);
 }

@@ -99,7 +99,9 @@ impl<'a> Lowerer<'a> {
             _ if *wanted == Type::Any => Ok(term),
             found => match found.meet(wanted, meeting) {
                 Some(ty) => self.coerce(term, &ty),
-                None => self.mismatch(format!("expected `{}`, found `{found}`", wanted.settled()), &found, wanted),
+                None => {
+                    self.mismatch(format!("expected `{}`, found `{found}`", wanted.settled()), &found, wanted)
+                }
             },
         }
     }

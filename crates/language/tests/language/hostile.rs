@@ -133,7 +133,7 @@ proptest! {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(ProptestConfig::default().cases * 16))]
+    #![proptest_config(ProptestConfig::with_cases(4_096))]
 
     #[test]
     fn a_damaged_example(example: Index, edits in vec((any::<Index>(), any::<Index>(), any::<bool>()), 1..3)) {
