@@ -22,7 +22,7 @@ use std::{
 use tokio::sync::oneshot;
 
 /// More orders than this are signed among the heavy tasks.
-const LIGHT_ORDERS: usize = 64;
+const LIGHT_ORDERS: usize = 256;
 
 /// A bid, an amendment or a withdrawal.
 #[derive(Clone, PartialEq, Eq)]

@@ -59,7 +59,10 @@ impl Line {
         self.greet(&mut link).await?;
         self.board.connected(self.operator, link.sender.clone());
         self.tell_courier(News::Connected).await?;
-        let (mut silences, mut check) = (0, self.host.sleep(SILENCE));
+        // Looking is not free for a gateway with hundreds of bidders, and gains little if it is the only one.
+        let silence = if self.contact.gateways.len() > 1 { SILENCE } else { SILENCE * 4 };
+        let mut check = self.host.sleep(self.host.rng().random_range(Duration::ZERO..silence));
+        let mut silences = 0;
         loop {
             tokio::select! {
                 biased;
@@ -74,7 +77,7 @@ impl Line {
                         _ => drop(link.sender.send(codec::encode(&Request::Calendar))),
                     }
                     silences += 1;
-                    check = self.host.sleep(SILENCE);
+                    check = self.host.sleep(silence);
                 }
             }
         }

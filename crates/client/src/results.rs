@@ -3,6 +3,8 @@
 //! A result is believed on the five signatures of its window's head. Signatures cannot show that nothing was
 //! left out, so the bidder takes the union of t + 1 operators' excerpts, one of which is honest. It checks and
 //! opens the first while the others are on their way, and those cost nothing unless they bring news.
+//!
+//! Of a large excerpt each operator sends only the table of contents, and the bidder fetches it from one.
 
 use crate::{
     Client, Error,
@@ -11,19 +13,25 @@ use crate::{
     observer::Event,
 };
 use bulkhead_engine::Seat;
-use bulkhead_primitives::{AuctionId, Certificate, Digest, Outcome, Party, Shard, Window};
+use bulkhead_primitives::{AuctionId, Certificate, Digest, OperatorId, Outcome, Party, Shard, Time, Window};
 use bulkhead_protocol::{
     bidder::{Interest, Reply, Request},
-    results::{AuctionResult, Cleared, Excerpt, Head},
+    results::{AuctionResult, Cleared, Excerpt, Head, Publication},
 };
 use bulkhead_sharing::PadKeys;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
+use rand::RngExt;
 use serde_json::{Map, Value as Json};
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::{BTreeMap, BTreeSet}, ops::RangeInclusive, sync::Arc, time::Duration};
 
 /// So many results are opened by one heavy task. Fewer are opened on the spot.
 const CHUNK: usize = 128;
+/// An operator remembers who is watching, so there is seldom a need to say it again.
+const WATCH_PAUSES: RangeInclusive<Duration> = Duration::from_millis(250)..=Duration::from_secs(16);
+const FETCH_PAUSES: RangeInclusive<Duration> = Duration::from_secs(4)..=Duration::from_secs(16);
+/// How long one operator has to send a large excerpt before another is asked as well.
+const HEDGE: Duration = Duration::from_millis(750);
 
 /// What to fetch besides the auctions in which this party bid, is a parameter or gets an output.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -88,8 +96,10 @@ impl Client {
             // Any shard shows the head.
             indices.push(self.program().shard_of(self.party().number));
         }
-        let gather =
-            |index| self.0.host.spawn(opener.clone().gather(window.shard(index), focus.also.clone()));
+        let gather = |index| {
+            let (opener, also, (cleared, opened, lacking)) = (opener.clone(), focus.also.clone(), Default::default());
+            self.0.host.spawn(Gathering { opener, shard: window.shard(index), also, cleared, opened, lacking }.run())
+        };
         let gathered = try_join_all(indices.into_iter().map(gather)).await?;
 
         let (shards, results): (Vec<_>, Vec<_>) = gathered.into_iter().unzip();
@@ -134,40 +144,104 @@ impl Client {
     }
 }
 
-impl Opener {
-    async fn gather(
-        self: Arc<Self>,
-        shard: Shard,
-        also: Interest,
-    ) -> Result<(Cleared, BTreeMap<AuctionId, Opened>), Error> {
-        let client = &self.client;
-        let is_answer =
-            move |reply: &Reply| matches!(reply, Reply::Results(it) if it.publication.cleared.shard == shard);
-        let mut inquiry = client.0.board.ask_all(&Request::Watch { shard, also: also.clone() }, is_answer);
-        let (mut cleared, mut opened, mut witnesses) = (None, BTreeMap::new(), 0);
+/// What has been heard of one shard.
+struct Gathering {
+    opener: Arc<Opener>,
+    shard: Shard,
+    also: Interest,
+    cleared: Option<Cleared>,
+    opened: BTreeMap<AuctionId, Opened>,
+    /// For each operator that has answered, the auctions that it says concern us and that we still lack.
+    lacking: BTreeMap<OperatorId, Vec<AuctionId>>,
+}
+
+impl Gathering {
+    async fn run(mut self) -> Result<(Cleared, BTreeMap<AuctionId, Opened>), Error> {
+        let (client, shard) = (self.opener.client.clone(), self.shard);
+        let (host, witnesses) = (&client.0.host, client.committee().witnesses());
+        let is_answer = move |reply: &Reply| match reply {
+            Reply::Results(excerpt) => excerpt.publication.cleared.shard == shard,
+            reply => matches!(reply, Reply::Contents { shard: of, .. } if *of == shard),
+        };
+        let request = |whole| Request::Watch { shard, also: self.also.clone(), whole };
+        let mut watch = client.0.board.ask_all(&request(false), is_answer).pausing(WATCH_PAUSES);
+        let mut fetch = client.0.board.ask([], &request(true), is_answer).pausing(FETCH_PAUSES);
+        let (mut tried, mut try_next) = (BTreeSet::new(), Time::default());
         loop {
-            let (operator, reply) = inquiry.next().await;
-            let Reply::Results(excerpt) = &*reply else { continue };
-            let places = 0..excerpt.results.len();
-            let news: Vec<_> =
-                places.filter(|at| !opened.contains_key(&excerpt.results[*at].auction)).collect();
-            let repeats = news.is_empty() && cleared.as_ref() == Some(&excerpt.publication.cleared);
-            let valid = (repeats || self.verify(excerpt)?) && self.covers(excerpt, &also);
-            let (head, results) = (excerpt.publication.head.statement.link(), excerpt.results.len());
-            client.0.reporter.report(|| Event::Excerpt { operator, shard, head, results, valid });
-            if !valid {
-                continue;
+            let untried = |(operator, lacking): &(_, &Vec<_>)| !lacking.is_empty() && !tried.contains(*operator);
+            let untried: Vec<OperatorId> = self.lacking.iter().filter(untried).map(|(operator, _)| *operator).collect();
+            let may_fetch = self.lacking.len() >= witnesses && !untried.is_empty();
+            let (operator, reply) = tokio::select! {
+                biased;
+                answer = fetch.next() => answer,
+                answer = watch.next() => answer,
+                () = host.sleep_until(try_next), if may_fetch => {
+                    // By chance, or all bidders would turn to the quickest operator.
+                    let operator = untried[host.rng().random_range(0..untried.len())];
+                    fetch.include(operator);
+                    tried.insert(operator);
+                    try_next = host.now() + HEDGE;
+                    continue;
+                }
+            };
+            if self.hear(operator, &reply).await? {
+                watch.excuse(operator);
+                watch.hurry();
             }
-            inquiry.excuse(operator);
-            let cleared = cleared.get_or_insert_with(|| excerpt.publication.cleared.clone());
-            opened.extend(self.open_all(&reply, &news).await?.into_iter().map(|it| (it.auction, it)));
-            witnesses += 1;
-            if witnesses == client.committee().witnesses() {
-                return Ok((cleared.clone(), opened));
+            let complete = self.lacking.values().filter(|lacking| lacking.is_empty()).count();
+            if let Some(cleared) = self.cleared.take_if(|_| complete >= witnesses) {
+                return Ok((cleared, self.opened));
             }
         }
     }
 
+    /// False if the reply is of no use.
+    async fn hear(&mut self, operator: OperatorId, reply: &Arc<Reply>) -> Result<bool, Error> {
+        let claimed = match &**reply {
+            Reply::Contents { listed, auctions, .. } if self.covers(*listed, auctions) => auctions.clone(),
+            Reply::Results(excerpt) if self.take(operator, excerpt, reply).await? => Vec::new(),
+            _ => return Ok(false),
+        };
+        self.lacking.insert(operator, claimed);
+        for lacking in self.lacking.values_mut() {
+            lacking.retain(|auction| !self.opened.contains_key(auction));
+        }
+        Ok(true)
+    }
+
+    /// Opens whatever is new in an excerpt, which is that of `reply`. False if it is not valid.
+    async fn take(&mut self, operator: OperatorId, excerpt: &Excerpt, reply: &Arc<Reply>) -> Result<bool, Error> {
+        let Publication { head, cleared, .. } = &excerpt.publication;
+        let shown: Vec<_> = excerpt.results.iter().map(|result| result.auction).collect();
+        let news: Vec<_> = (0..shown.len()).filter(|place| !self.opened.contains_key(&shown[*place])).collect();
+        let repeats = news.is_empty() && self.cleared.as_ref() == Some(cleared);
+        let valid = self.covers(head.statement.auctions, &shown) && (repeats || self.opener.verify(excerpt)?);
+        let (shard, head, results) = (self.shard, head.statement.link(), shown.len());
+        self.opener.client.0.reporter.report(|| Event::Excerpt { operator, shard, head, results, valid });
+        if valid {
+            self.cleared = Some(cleared.clone());
+            let opened = self.opener.open_all(reply, &news).await?;
+            self.opened.extend(opened.into_iter().map(|result| (result.auction, result)));
+        }
+        Ok(valid)
+    }
+
+    /// Whether an answer has all that was asked for by name, in a window of so many auctions. If not, it may be
+    /// to an earlier question.
+    fn covers(&self, listed: u32, shown: &[AuctionId]) -> bool {
+        let (program, index) = (self.opener.client.program(), self.shard.index);
+        let has = |auction| shown.binary_search(&auction).is_ok();
+        match &self.also {
+            Interest::All => (index.into()..listed).step_by(program.shards.into()).all(has),
+            Interest::NamingMe => true,
+            Interest::These(auctions) => {
+                auctions.iter().copied().filter(|it| *it < listed && program.shard_of(*it) == index).all(has)
+            }
+        }
+    }
+}
+
+impl Opener {
     fn verify(&self, excerpt: &Excerpt) -> Result<bool, Error> {
         let shown = &excerpt.publication.head;
         let mut known = self.head.lock();
@@ -182,20 +256,6 @@ impl Opener {
         }
         drop(known);
         Ok(excerpt.is_covered(self.client.program().shards))
-    }
-
-    /// Whether the excerpt has all that was asked for by name. If not, it may answer an earlier question.
-    fn covers(&self, excerpt: &Excerpt, also: &Interest) -> bool {
-        let listed = excerpt.publication.head.statement.auctions;
-        let (program, index) = (self.client.program(), excerpt.publication.cleared.shard.index);
-        let has = |auction| excerpt.results.binary_search_by_key(&auction, |result| result.auction).is_ok();
-        match also {
-            Interest::All => (index.into()..listed).step_by(program.shards.into()).all(has),
-            Interest::NamingMe => true,
-            Interest::These(auctions) => {
-                auctions.iter().copied().filter(|it| *it < listed && program.shard_of(*it) == index).all(has)
-            }
-        }
     }
 
     async fn open_all(self: &Arc<Self>, reply: &Arc<Reply>, places: &[usize]) -> Result<Vec<Opened>, Error> {

@@ -3,22 +3,21 @@
 //! A question is asked again on every new connection, and at growing intervals, until its asker drops it.
 //! Each operator has room for one answer that has not been read, so no operator can crowd out another.
 
-use bulkhead_host::{Host, Sender};
+use bulkhead_host::{Host, Rng, Sender, backend::Sleep};
 use bulkhead_primitives::{Committee, OperatorId, codec};
 use bytes::Bytes;
 use parking_lot::Mutex;
+use rand::RngExt;
 use serde::Serialize;
 use std::{
     collections::{BTreeMap, BTreeSet},
-    future::Future,
-    pin::Pin,
+    ops::RangeInclusive,
     sync::Arc,
     time::Duration,
 };
 use tokio::sync::Notify;
 
-const PAUSE_MIN: Duration = Duration::from_millis(250);
-const PAUSE_MAX: Duration = Duration::from_secs(4);
+const PAUSES: RangeInclusive<Duration> = Duration::from_millis(250)..=Duration::from_secs(4);
 
 pub(crate) struct Switchboard<Reply> {
     host: Host,
@@ -30,6 +29,7 @@ struct State<Reply> {
     lines: BTreeMap<OperatorId, Sender>,
     questions: BTreeMap<u64, Question<Reply>>,
     asked: u64,
+    random: Rng,
 }
 
 struct Question<Reply> {
@@ -39,19 +39,22 @@ struct Question<Reply> {
     awaited: BTreeSet<OperatorId>,
     /// Oldest first.
     unread: Vec<(OperatorId, Arc<Reply>)>,
+    has_reconnected: bool,
     answered: Arc<Notify>,
 }
 
 impl<Reply> Switchboard<Reply> {
     pub fn new(host: Host, committee: Committee) -> Arc<Self> {
-        let state = State { lines: BTreeMap::new(), questions: BTreeMap::new(), asked: 0 };
+        let state = State { lines: BTreeMap::new(), questions: BTreeMap::new(), asked: 0, random: host.rng() };
         Arc::new(Self { host, committee, state: Mutex::new(state) })
     }
 
     pub fn connected(&self, operator: OperatorId, line: Sender) {
         let mut state = self.state.lock();
-        for question in state.questions.values().filter(|question| question.awaited.contains(&operator)) {
+        for question in state.questions.values_mut().filter(|question| question.awaited.contains(&operator)) {
             line.send(question.frame.clone());
+            question.has_reconnected = true;
+            question.answered.notify_one();
         }
         state.lines.insert(operator, line);
     }
@@ -101,6 +104,7 @@ impl<Reply> Switchboard<Reply> {
             is_answer: Box::new(is_answer),
             awaited: operators.into_iter().collect(),
             unread: Vec::new(),
+            has_reconnected: false,
             answered: answered.clone(),
         };
         let mut state = self.state.lock();
@@ -108,8 +112,8 @@ impl<Reply> Switchboard<Reply> {
         let number = state.asked;
         state.questions.insert(number, question);
         state.repeat(number);
-        let reminder = self.host.sleep(PAUSE_MIN);
-        Inquiry { board: self.clone(), number, answered, pause: PAUSE_MIN, reminder }
+        let (board, pause, reminder) = (self.clone(), *PAUSES.start(), self.host.sleep(*PAUSES.start()));
+        Inquiry { board, number, answered, pauses: PAUSES, pause, reminder }
     }
 }
 
@@ -127,8 +131,9 @@ pub(crate) struct Inquiry<Reply> {
     board: Arc<Switchboard<Reply>>,
     number: u64,
     answered: Arc<Notify>,
+    pauses: RangeInclusive<Duration>,
     pause: Duration,
-    reminder: Pin<Box<dyn Future<Output = ()> + Send>>,
+    reminder: Sleep,
 }
 
 impl<Reply> Inquiry<Reply> {
@@ -136,7 +141,12 @@ impl<Reply> Inquiry<Reply> {
     /// Cancelling this loses nothing.
     pub async fn next(&mut self) -> (OperatorId, Arc<Reply>) {
         loop {
-            if let Some(answer) = self.take_unread() {
+            let (answer, has_reconnected) = self.take_news();
+            if has_reconnected {
+                // An operator that has just come back may not be able to answer yet.
+                self.hurry();
+            }
+            if let Some(answer) = answer {
                 return answer;
             }
             tokio::select! {
@@ -144,10 +154,40 @@ impl<Reply> Inquiry<Reply> {
                 () = self.answered.notified() => {}
                 () = &mut self.reminder => {
                     self.repeat();
-                    self.pause = PAUSE_MAX.min(self.pause * 2);
-                    self.reminder = self.board.host.sleep(self.pause);
+                    self.remind_in(self.pause * 2);
                 }
             }
+        }
+    }
+
+    /// Sets the first and the longest interval between repeats.
+    pub fn pausing(mut self, pauses: RangeInclusive<Duration>) -> Self {
+        self.pauses = pauses;
+        self.remind_in(Duration::ZERO);
+        self
+    }
+
+    /// Goes back to the shortest interval.
+    pub fn hurry(&mut self) {
+        if self.pause > *self.pauses.start() {
+            self.remind_in(Duration::ZERO);
+        }
+    }
+
+    /// The interval is blurred, so that bidders that started together do not go on asking together.
+    fn remind_in(&mut self, pause: Duration) {
+        self.pause = pause.clamp(*self.pauses.start(), *self.pauses.end());
+        let blurred = self.board.state.lock().random.random_range(self.pause * 3 / 4..=self.pause * 5 / 4);
+        self.reminder = self.board.host.sleep(blurred);
+    }
+
+    /// Asks one more operator.
+    pub fn include(&mut self, operator: OperatorId) {
+        self.remind_in(Duration::ZERO);
+        let State { questions, lines, .. } = &mut *self.board.state.lock();
+        if let Some(question) = questions.get_mut(&self.number) {
+            question.awaited.insert(operator);
+            lines.get(&operator).map(|line| line.send(question.frame.clone()));
         }
     }
 
@@ -176,10 +216,12 @@ impl<Reply> Inquiry<Reply> {
         }
     }
 
-    fn take_unread(&mut self) -> Option<(OperatorId, Arc<Reply>)> {
+    fn take_news(&mut self) -> (Option<(OperatorId, Arc<Reply>)>, bool) {
         let mut state = self.board.state.lock();
-        let unread = &mut state.questions.get_mut(&self.number)?.unread;
-        (!unread.is_empty()).then(|| unread.remove(0))
+        let Some(Question { unread, has_reconnected, .. }) = state.questions.get_mut(&self.number) else {
+            return (None, false);
+        };
+        ((!unread.is_empty()).then(|| unread.remove(0)), std::mem::take(has_reconnected))
     }
 }
 

@@ -17,6 +17,8 @@ use serde::{Deserialize, Serialize};
 
 /// The largest request that a gateway takes.
 pub const MAX_REQUEST_BYTES: usize = 4 << 20;
+/// Below this, sending an excerpt costs less than the round trip of being asked for it.
+pub const LARGE_EXCERPT_BYTES: usize = 64 << 10;
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
@@ -44,6 +46,9 @@ pub enum Request {
     Watch {
         shard: Shard,
         also: Interest,
+        /// Whether a large excerpt is wanted too, and not just its [`Reply::Contents`]. It counts only once the
+        /// window is published.
+        whole: bool,
     },
     /// A piece of a published shard's [`Record`](crate::record::Record).
     Record {
@@ -91,6 +96,13 @@ pub enum Reply {
     },
     Results(Box<Excerpt>),
     Record(Piece),
+    /// In place of results that weigh over [`LARGE_EXCERPT_BYTES`], which are better fetched from one operator
+    /// than from seven: which of the window's `listed` auctions they are for, rising.
+    Contents {
+        shard: Shard,
+        listed: u32,
+        auctions: Vec<AuctionId>,
+    },
 }
 
 /// What never changes about a party's place in a deployment.
