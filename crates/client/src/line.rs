@@ -77,7 +77,7 @@ impl Line {
                         _ => drop(link.sender.send(codec::encode(&Request::Calendar))),
                     }
                     silences += 1;
-                    check = self.host.sleep(silence);
+                    check = self.host.sleep(if silences == 1 { silence } else { SILENCE });
                 }
             }
         }

@@ -23,7 +23,12 @@ use futures::future::try_join_all;
 use parking_lot::Mutex;
 use rand::RngExt;
 use serde_json::{Map, Value as Json};
-use std::{collections::{BTreeMap, BTreeSet}, ops::RangeInclusive, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+    sync::Arc,
+    time::Duration,
+};
 
 /// So many results are opened by one heavy task. Fewer are opened on the spot.
 const CHUNK: usize = 128;
@@ -97,8 +102,11 @@ impl Client {
             indices.push(self.program().shard_of(self.party().number));
         }
         let gather = |index| {
-            let (opener, also, (cleared, opened, lacking)) = (opener.clone(), focus.also.clone(), Default::default());
-            self.0.host.spawn(Gathering { opener, shard: window.shard(index), also, cleared, opened, lacking }.run())
+            let (opener, also, (cleared, opened, lacking)) =
+                (opener.clone(), focus.also.clone(), Default::default());
+            self.0
+                .host
+                .spawn(Gathering { opener, shard: window.shard(index), also, cleared, opened, lacking }.run())
         };
         let gathered = try_join_all(indices.into_iter().map(gather)).await?;
 
@@ -168,8 +176,10 @@ impl Gathering {
         let mut fetch = client.0.board.ask([], &request(true), is_answer).pausing(FETCH_PAUSES);
         let (mut tried, mut try_next) = (BTreeSet::new(), Time::default());
         loop {
-            let untried = |(operator, lacking): &(_, &Vec<_>)| !lacking.is_empty() && !tried.contains(*operator);
-            let untried: Vec<OperatorId> = self.lacking.iter().filter(untried).map(|(operator, _)| *operator).collect();
+            let untried =
+                |(operator, lacking): &(_, &Vec<_>)| !lacking.is_empty() && !tried.contains(*operator);
+            let untried: Vec<OperatorId> =
+                self.lacking.iter().filter(untried).map(|(operator, _)| *operator).collect();
             let may_fetch = self.lacking.len() >= witnesses && !untried.is_empty();
             let (operator, reply) = tokio::select! {
                 biased;
@@ -210,12 +220,19 @@ impl Gathering {
     }
 
     /// Opens whatever is new in an excerpt, which is that of `reply`. False if it is not valid.
-    async fn take(&mut self, operator: OperatorId, excerpt: &Excerpt, reply: &Arc<Reply>) -> Result<bool, Error> {
+    async fn take(
+        &mut self,
+        operator: OperatorId,
+        excerpt: &Excerpt,
+        reply: &Arc<Reply>,
+    ) -> Result<bool, Error> {
         let Publication { head, cleared, .. } = &excerpt.publication;
         let shown: Vec<_> = excerpt.results.iter().map(|result| result.auction).collect();
-        let news: Vec<_> = (0..shown.len()).filter(|place| !self.opened.contains_key(&shown[*place])).collect();
+        let news: Vec<_> =
+            (0..shown.len()).filter(|place| !self.opened.contains_key(&shown[*place])).collect();
         let repeats = news.is_empty() && self.cleared.as_ref() == Some(cleared);
-        let valid = self.covers(head.statement.auctions, &shown) && (repeats || self.opener.verify(excerpt)?);
+        let valid =
+            self.covers(head.statement.auctions, &shown) && (repeats || self.opener.verify(excerpt)?);
         let (shard, head, results) = (self.shard, head.statement.link(), shown.len());
         self.opener.client.0.reporter.report(|| Event::Excerpt { operator, shard, head, results, valid });
         if valid {

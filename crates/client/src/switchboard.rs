@@ -45,7 +45,8 @@ struct Question<Reply> {
 
 impl<Reply> Switchboard<Reply> {
     pub fn new(host: Host, committee: Committee) -> Arc<Self> {
-        let state = State { lines: BTreeMap::new(), questions: BTreeMap::new(), asked: 0, random: host.rng() };
+        let state =
+            State { lines: BTreeMap::new(), questions: BTreeMap::new(), asked: 0, random: host.rng() };
         Arc::new(Self { host, committee, state: Mutex::new(state) })
     }
 

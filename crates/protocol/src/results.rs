@@ -22,6 +22,16 @@ impl AuctionResult {
     pub fn digest(&self) -> Digest {
         Digest::of("auction result", self)
     }
+
+    /// Roughly what its outputs take on the wire.
+    pub fn weight_bytes(&self) -> usize {
+        match &self.outcome {
+            Outcome::Result { public, private } => {
+                public.len() + private.iter().map(|(_, bytes)| 3 + bytes.len()).sum::<usize>()
+            }
+            Outcome::Abort { .. } => 0,
+        }
+    }
 }
 
 /// The tree over one shard's results, which are in order of auction.

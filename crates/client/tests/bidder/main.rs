@@ -257,3 +257,26 @@ fn a_stranger_and_a_bad_order_get_their_reasons() {
         assert!(carrier.sheets(0).await.unwrap().is_empty());
     });
 }
+
+#[test]
+fn a_large_excerpt_is_fetched_from_another_operator_if_one_holds_it_back() {
+    test(|exchange| async move {
+        set_reserves(&exchange, 500).await;
+        // Every operator first sends only contents. Operator 0 never sends more, and 1 makes up an auction.
+        let announced = parking_lot::Mutex::new(std::collections::BTreeSet::new());
+        let lie: Lie = Arc::new(move |operator, reply| {
+            let Reply::Results(excerpt) = &reply else { return Some(reply) };
+            let (shard, mut auctions) = (WINDOW.shard(0), vec![excerpt.results[0].auction]);
+            auctions.extend((operator.0 == 1).then_some(2));
+            let is_first = announced.lock().insert(operator);
+            Some(if is_first || operator.0 < 2 {
+                Reply::Contents { shard, listed: 3, auctions }
+            } else {
+                reply
+            })
+        });
+        let carrier = exchange.client_hearing(CARRIER, lie).await;
+        assert_eq!(send(&carrier, offer(1, 400)).await, Fate::Saved);
+        assert_eq!(exchange.results(&carrier).await, [(1, won(500))]);
+    });
+}

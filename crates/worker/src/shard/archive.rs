@@ -77,15 +77,14 @@ impl Announcement {
         Self { publication: record.publication.clone(), results, audience }
     }
 
-    fn tell(&self, account: &Account, also: &Interest) {
-        let excerpt = self.results.excerpt(&self.publication, &self.audience, account.party, also);
-        account.tell(&Reply::Results(Box::new(excerpt)));
+    fn tell(&self, account: &Account, also: &Interest, whole: bool) {
+        account.tell(&self.results.answer(&self.publication, &self.audience, account.party, also, whole));
     }
 }
 
 /// A question about a stored window.
 pub enum Query {
-    Watch(Arc<Account>, Interest),
+    Watch(Arc<Account>, Interest, bool),
     Verdicts(Arc<Account>, Vec<SheetId>, #[expect(dead_code, reason = "held until answered")] Room),
     MySheets(Arc<Account>),
     Piece(Arc<Account>, u32),
@@ -187,7 +186,7 @@ impl Archive {
         }
     }
 
-    pub fn watch(&self, window: Window, account: Arc<Account>, also: Interest) {
+    pub fn watch(&self, window: Window, account: Arc<Account>, also: Interest, whole: bool) {
         let also = match also {
             Interest::These(these) if these.len() > INTEREST_AUCTIONS_MAX => Interest::All,
             also => also,
@@ -207,8 +206,8 @@ impl Archive {
         });
         match waiting {
             Ok(()) => {}
-            Err(Some(announcement)) => announcement.tell(&account, &also),
-            Err(None) => self.ask(window, Query::Watch(account, also)),
+            Err(Some(announcement)) => announcement.tell(&account, &also, whole),
+            Err(None) => self.ask(window, Query::Watch(account, also, whole)),
         }
     }
 
@@ -228,7 +227,7 @@ impl Archive {
             let (watchers, announcement) = (watchers.clone(), announcement.clone());
             let tell = move || {
                 for Watcher { account, interests } in watchers.values().skip(hand).step_by(hands) {
-                    interests.iter().for_each(|also| announcement.tell(account, also));
+                    interests.iter().for_each(|also| announcement.tell(account, also, false));
                 }
             };
             self.host.compute(tell).detach();
@@ -291,7 +290,7 @@ impl Volume {
 
     fn answer(&self, post: &Post, query: Query) {
         match query {
-            Query::Watch(account, also) => self.announcement.tell(&account, &also),
+            Query::Watch(account, also, whole) => self.announcement.tell(&account, &also, whole),
             Query::Verdicts(account, ids, _) => {
                 let (counted, late): (Vec<_>, Vec<_>) = ids.into_iter().partition(|id| self.ids.contains(id));
                 if !late.is_empty() {
@@ -334,7 +333,7 @@ pub async fn answer(post: Arc<Post>, mut queries: mpsc::Receiver<(Window, Query)
             continue;
         };
         let payer = match &query {
-            Query::Watch(account, _)
+            Query::Watch(account, ..)
             | Query::Verdicts(account, ..)
             | Query::MySheets(account)
             | Query::Piece(account, _) => Some(&account.allowance),

@@ -254,10 +254,10 @@ impl Post {
     pub fn ask(&self, account: &Arc<Account>, request: Request) {
         let account = account.clone();
         match request {
-            Request::Watch { shard, also } => {
+            Request::Watch { shard, also, whole } => {
                 let horizon = self.worker.view().deployment(self.deployment).first_future_round();
                 if shard.window.round <= horizon && shard.window.stage < self.program.form.stages {
-                    self.archive.watch(shard.window, account, also);
+                    self.archive.watch(shard.window, account, also, whole);
                 }
             }
             Request::Record { shard, piece } => self.archive.ask(shard.window, Query::Piece(account, piece)),

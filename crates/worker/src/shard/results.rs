@@ -3,7 +3,7 @@
 use bulkhead_intake::AgreedSet;
 use bulkhead_primitives::{Digest, Outcome, Party, merkle};
 use bulkhead_protocol::{
-    bidder::Interest,
+    bidder::{Interest, LARGE_EXCERPT_BYTES, Reply},
     form::Form,
     record::{Carry, Record},
     results::{AuctionResult, Excerpt, Publication},
@@ -83,13 +83,15 @@ impl Results {
         Audience(audience)
     }
 
-    pub fn excerpt(
+    /// A party's excerpt, or its table of contents if it is large and not wanted `whole`.
+    pub fn answer(
         &self,
         publication: &Publication,
         audience: &Audience,
         party: Party,
         also: &Interest,
-    ) -> Excerpt {
+        whole: bool,
+    ) -> Reply {
         let mut places = audience.0.get(&party).cloned().unwrap_or_default();
         match also {
             Interest::All => (0..self.auctions.len()).for_each(|place| places.insert(place)),
@@ -100,11 +102,16 @@ impl Results {
                 these.iter().filter_map(place).for_each(|place| places.insert(place));
             }
         }
-        Excerpt {
-            publication: publication.clone(),
-            results: places.rising().map(|place| self.auctions[place as usize].clone()).collect(),
-            proof: self.tree.prove(places.rising()),
+        let results = || places.rising().map(|place| &self.auctions[place as usize]);
+        if !whole && results().map(AuctionResult::weight_bytes).sum::<usize>() > LARGE_EXCERPT_BYTES {
+            let (shard, listed) = (publication.cleared.shard, publication.head.statement.auctions);
+            return Reply::Contents { shard, listed, auctions: results().map(|it| it.auction).collect() };
         }
+        Reply::Results(Box::new(Excerpt {
+            publication: publication.clone(),
+            results: results().cloned().collect(),
+            proof: self.tree.prove(places.rising()),
+        }))
     }
 
     pub fn record(&self, publication: Publication, agreed: &AgreedSet) -> Record {
