@@ -102,7 +102,6 @@ pub(crate) struct Courier {
     reporter: Reporter,
     pending: BTreeMap<SheetId, Pending>,
     settled: BTreeMap<SheetId, (Arc<Filled>, Verdict)>,
-    published: Option<Window>,
     /// No pending sheet is due before this.
     next_due: Time,
 }
@@ -116,17 +115,7 @@ impl Courier {
         reporter: Reporter,
     ) -> Self {
         let (pending, settled) = Default::default();
-        Self {
-            host,
-            roster,
-            board,
-            scribe,
-            reporter,
-            pending,
-            settled,
-            published: None,
-            next_due: Time::NEVER,
-        }
+        Self { host, roster, board, scribe, reporter, pending, settled, next_due: Time::NEVER }
     }
 
     /// Takes up a note from before a restart.
@@ -179,7 +168,6 @@ impl Courier {
             },
             Command::Report(round, answer) => drop(answer.send(self.progress(round))),
             Command::Published(window) => {
-                self.published = self.published.max(Some(window));
                 for pending in self.pending.values_mut().filter(|pending| pending.window() <= window) {
                     (pending.due, pending.pause) = (Time::default(), PAUSE_SHORT);
                     self.next_due = Time::default();
@@ -247,13 +235,7 @@ impl Courier {
     fn note_refusal(&mut self, operator: OperatorId, id: &SheetId, reason: Refusal) {
         let Some(pending) = self.pending.get_mut(id) else { return };
         pending.refusals.insert(operator, reason);
-        let is_published = Some(pending.window()) <= self.published;
-        let is_final = |reason| match reason {
-            // Other operators may have taken the sheet, and then it will be in the agreed set.
-            Refusal::OverQuota | Refusal::Revoked => is_published,
-            reason => !reason.may_pass(),
-        };
-        match pending.objection(self.roster.committee().witnesses(), is_final) {
+        match pending.objection(self.roster.committee().witnesses(), Refusal::is_final) {
             Some(Refusal::Forgotten) => self.settle(*id, Fate::Forgotten),
             Some(reason) => self.settle(*id, Fate::Refused(reason)),
             None if reason.may_pass() => self.hurry(id),

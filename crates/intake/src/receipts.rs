@@ -87,7 +87,7 @@ impl Intake {
         if sheet.header.shard != self.desk.shard {
             Some(Refusal::Malformed)
         } else if admission.is_none_or(|admission| admission.until_round.is_some()) {
-            Some(Refusal::Revoked)
+            Some(Refusal::NoMoreReceipts)
         } else if !self.book.usage.has_room(sheet, Allowance::Receipts, ledger) {
             Some(Refusal::OverQuota)
         } else {

@@ -88,9 +88,17 @@ pub enum Refusal {
     BadSignature,
     #[error("the party has used up its quota for this window")]
     OverQuota,
+    #[error("the party's admission has been revoked, so it gets no more receipts")]
+    NoMoreReceipts,
 }
 
 impl Refusal {
+    /// Whether an honest operator says this only of a sheet that it can never receipt. The others depend on what
+    /// it had seen by then: its peers may have taken the sheet, which then counts.
+    pub fn is_final(self) -> bool {
+        !self.may_pass() && !matches!(self, Self::OverQuota | Self::NoMoreReceipts)
+    }
+
     /// Whether an honest operator that is behind in the log might say this of a good sheet.
     pub fn may_pass(self) -> bool {
         matches!(self, Self::NotReady | Self::NotAdmitted | Self::UnknownAuction(_))

@@ -8,6 +8,7 @@ use bulkhead_primitives::{OperatorId, Outcome, SecretKey, Signed, codec};
 use bulkhead_protocol::{
     bidder::Reply,
     incarnation::{Incarnation, Scope},
+    motion::Change,
     receipt::Basis,
     sheet::Refusal,
 };
@@ -278,5 +279,20 @@ fn a_large_excerpt_is_fetched_from_another_operator_if_one_holds_it_back() {
         let carrier = exchange.client_hearing(CARRIER, lie).await;
         assert_eq!(send(&carrier, offer(1, 400)).await, Fate::Saved);
         assert_eq!(exchange.results(&carrier).await, [(1, won(500))]);
+    });
+}
+
+#[test]
+fn a_revoked_bidder_hears_the_objection_at_once_and_the_verdict_only_after_the_close() {
+    test(|exchange| async move {
+        let carrier = exchange.client(CARRIER).await;
+        exchange.admin.change(Change::Revoke { deployment: 0, party: CARRIER }).await.unwrap();
+        exchange.world.sleep(Duration::from_secs(1)).await;
+        let ticket = carrier.submit(WINDOW, vec![offer(0, 400)]).await.unwrap().remove(0);
+        exchange.world.sleep(A_WHILE).await;
+        let progress = carrier.sheets(0).await.unwrap().remove(0);
+        assert_eq!((progress.objection, progress.fate), (Some(Refusal::NoMoreReceipts), None));
+        assert_eq!(exchange.results(&carrier).await, []);
+        assert_eq!(ticket.verdict().await.unwrap().fate, Fate::Refused(Refusal::Late));
     });
 }
