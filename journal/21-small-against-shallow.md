@@ -64,4 +64,4 @@ for 20 ANDs an offer (143 ms). The model is arithmetic. It has not been fitted t
 Wide comparisons: all 6 pairs of 4 rows at once, which would do two levels in 9 layers instead of 14. It needs the
 engine to see that a body only selects. The first of `lane`'s two tournaments does, and would lose about 15 layers.
 The second also tracks the runner-up, and would lose none. Merging the choice saves about as many, for any program,
-in 50 lines.
+in some 60 lines.
