@@ -385,7 +385,7 @@ impl Generator {
     fn rows(&mut self, depth: u32) -> String {
         let Some(less) = depth.checked_sub(1) else { return self.variable(Ty::Rows).unwrap_or("[]".into()) };
         let rows = self.rows(less);
-        match self.roll(12) {
+        match self.roll(14) {
             0 | 1 => self.mapped(&rows, less),
             2 | 3 => format!("{rows}.filter({})", self.closure(Ty::Bool, less.max(1))),
             4 | 5 => format!("{rows}.sort_by({})", self.closure(Ty::U8, less)),
@@ -394,6 +394,8 @@ impl Generator {
             8 => format!("{rows}.min_of_each_sender(|row| row.b)"),
             9 => format!("(declassify {rows} to {{read: {}}})", self.pick(&["all", "shipper", "sender"])),
             10 => format!("(endorse {rows} to {{trust: all}})"),
+            12 => format!("{rows}.reverse()"),
+            13 => format!("{rows}.zip({}).map(|(row, other)| {{a: other.a, ..row}})", self.rows(0)),
             _ => rows,
         }
     }

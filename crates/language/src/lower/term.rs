@@ -145,6 +145,11 @@ impl<'a> Term<'a> {
             Self::Record(fields) => {
                 fields.iter().for_each(|(name, value)| value.paths(&format!("{path}.{name}"), visit))
             }
+            // A table's parties stay unnamed, so that messages can speak of the row's own party.
+            Self::List(List { present, row, table: true }) => {
+                visit(*present, format!("{path}?"));
+                row.field("1").into_iter().for_each(|value| value.paths(path, visit));
+            }
             Self::Optional(present, inner) | Self::List(List { present, row: inner, .. }) => {
                 visit(*present, format!("{path}?"));
                 inner.paths(path, visit);
