@@ -2,23 +2,31 @@
 //!
 //! Tokio would not do here. It keeps a newly woken task on the waker's own thread, where it waits out
 //! that thread's long computation while other threads sleep.
+//!
+//! The thread that went to sleep last is woken first. Each thread has a heap and caches of its own, so work
+//! that needs four threads should keep finding the same four, however many there are.
 
 use async_task::Runnable;
-use parking_lot::{Condvar, Mutex};
-use std::{collections::VecDeque, io, sync::Arc, thread};
+use parking_lot::Mutex;
+use std::{collections::VecDeque, io, sync::Arc, thread::{self, Thread}};
 use tokio::runtime::Handle;
 
 pub struct HeavyPool {
     /// `None` once the pool has stopped.
-    queue: Mutex<Option<VecDeque<Runnable>>>,
-    changed: Condvar,
+    queue: Mutex<Option<Queue>>,
     threads: usize,
+}
+
+#[derive(Default)]
+struct Queue {
+    tasks: VecDeque<Runnable>,
+    sleepers: Vec<Thread>,
 }
 
 impl HeavyPool {
     pub fn start(threads: usize, light: &Handle) -> io::Result<Arc<Self>> {
         let pool =
-            Arc::new(Self { queue: Mutex::new(Some(VecDeque::new())), changed: Condvar::new(), threads });
+            Arc::new(Self { queue: Mutex::new(Some(Queue::default())), threads });
         for _ in 0..threads {
             let (pool, light) = (pool.clone(), light.clone());
             thread::Builder::new().name("heavy".into()).spawn(move || {
@@ -44,26 +52,34 @@ impl HeavyPool {
 
     pub fn stop(&self) {
         let abandoned = self.queue.lock().take();
-        self.changed.notify_all();
-        drop(abandoned);
+        abandoned.iter().flat_map(|queue| &queue.sleepers).for_each(Thread::unpark);
     }
 
     fn push(&self, task: Runnable) {
-        match &mut *self.queue.lock() {
-            Some(queue) => queue.push_back(task),
+        let sleeper = match &mut *self.queue.lock() {
+            Some(queue) => {
+                queue.tasks.push_back(task);
+                queue.sleepers.pop()
+            }
             // Dropping it here would run its destructors under whatever lock its waker holds.
-            None => std::mem::forget(task),
-        }
-        self.changed.notify_one();
+            None => return std::mem::forget(task),
+        };
+        sleeper.inspect(Thread::unpark);
     }
 
     fn next(&self) -> Option<Runnable> {
-        let mut queue = self.queue.lock();
+        let me = thread::current();
         loop {
-            if let Some(task) = queue.as_mut()?.pop_front() {
+            let mut guard = self.queue.lock();
+            let queue = guard.as_mut()?;
+            // A thread can wake without having been woken.
+            queue.sleepers.retain(|sleeper| sleeper.id() != me.id());
+            if let Some(task) = queue.tasks.pop_front() {
                 return Some(task);
             }
-            self.changed.wait(&mut queue);
+            queue.sleepers.push(me.clone());
+            drop(guard);
+            thread::park();
         }
     }
 }

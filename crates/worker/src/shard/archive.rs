@@ -73,7 +73,7 @@ pub struct Announcement {
 impl Announcement {
     pub fn of(record: &Record, program: &Program) -> Self {
         let results = Arc::new(Results::new(record.results.clone(), record.carry.clone()));
-        let audience = results.audience(&program.form, program.shards, record.sheets.iter());
+        let audience = Audience::of_bidders(record.sheets.iter(), program.shards).with(&results, &program.form);
         Self { publication: record.publication.clone(), results, audience }
     }
 

@@ -1,20 +1,25 @@
 //! Checking sheets' signatures, in batches and away from the desk.
 //!
-//! Parties take turns to fill a batch, so one with a long queue delays only itself.
+//! Parties take turns to fill a batch, so one with a long queue delays only itself. A sheet that comes alone
+//! is checked at once. In a rush, sheets gather for a moment first, and then share one check, one sync and one
+//! signature.
 
 use crate::gateway::Room;
-use bulkhead_host::{Host, Task};
+use bulkhead_host::{Host, Task, backend::Sleep};
 use bulkhead_primitives::Party;
 use bulkhead_protocol::sheet::{CheckedSheet, InspectedSheet, SheetId};
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, future::OptionFuture, stream::FuturesUnordered};
 use std::{
     collections::{BTreeMap, VecDeque},
     sync::Arc,
+    time::Duration,
 };
 
 /// About a millisecond of work, which is as much as a light task should do at once.
 const BATCH_SHEETS: usize = 64;
 const BATCHES_AT_ONCE: usize = 3;
+/// The least time from one batch to the next, unless that one is full.
+const GATHERING: Duration = Duration::from_millis(4);
 
 pub struct Checks {
     host: Host,
@@ -22,6 +27,7 @@ pub struct Checks {
     /// The parties that have a queue, in the order of their turns.
     turns: VecDeque<Party>,
     running: FuturesUnordered<Task<Checked>>,
+    gathering: Option<Sleep>,
 }
 
 #[derive(Default)]
@@ -32,7 +38,7 @@ pub struct Checked {
 
 impl Checks {
     pub fn new(host: Host) -> Self {
-        Self { host, queues: BTreeMap::new(), turns: VecDeque::new(), running: FuturesUnordered::new() }
+        Self { host, queues: BTreeMap::new(), turns: VecDeque::new(), running: FuturesUnordered::new(), gathering: None }
     }
 
     /// The room is given back once the last of the sheets is in a batch.
@@ -47,10 +53,10 @@ impl Checks {
         queue.extend(sheets.into_iter().map(|sheet| (sheet, room.clone())));
     }
 
-    /// Starts as many batches as there is room for. A second one starts only if it would be full.
+    /// Starts as many batches as there is room for.
     pub fn start(&mut self) {
         while !self.turns.is_empty() && self.running.len() < BATCHES_AT_ONCE {
-            if !self.running.is_empty()
+            if self.gathering.is_some()
                 && self.queues.values().map(VecDeque::len).sum::<usize>() < BATCH_SHEETS
             {
                 return;
@@ -58,6 +64,7 @@ impl Checks {
             let batch: Vec<_> = std::iter::from_fn(|| self.take_turn()).take(BATCH_SHEETS).collect();
             let host = self.host.clone();
             self.running.push(self.host.spawn(async move { check(batch, &host) }));
+            self.gathering = Some(self.host.sleep(GATHERING));
         }
     }
 
@@ -75,7 +82,17 @@ impl Checks {
 
     /// The next batch to finish. A forger's queue is dropped, so that it spoils no more batches for now.
     pub async fn next(&mut self) -> Checked {
-        let Some(checked) = self.running.next().await else { return std::future::pending().await };
+        let checked = loop {
+            tokio::select! {
+                biased;
+                Some(checked) = self.running.next() => break checked,
+                Some(()) = OptionFuture::from(self.gathering.as_mut()) => {
+                    self.gathering = None;
+                    self.start();
+                }
+                else => std::future::pending().await,
+            }
+        };
         for forger in checked.forged.keys() {
             self.queues.remove(forger);
             self.turns.retain(|party| party != forger);

@@ -6,13 +6,13 @@ use super::{
     Post,
     desk::Handover,
     pool,
-    results::Results,
+    results::{Audience, Results},
     table::{Lot, Table},
     window::Live,
 };
 use crate::worker::Worker;
 use bulkhead_engine::{Auction, Engine};
-use bulkhead_host::Mesh;
+use bulkhead_host::{Mesh, Task};
 use bulkhead_intake::AgreedSet;
 use bulkhead_joint::{Computation, Sink, Stream};
 use bulkhead_primitives::{Digest, OperatorId, Outcome, Party, Window, codec};
@@ -25,13 +25,17 @@ use bulkhead_protocol::{
 use bulkhead_sharing::{CarryPads, Evidence, PadBook};
 use bytes::Bytes;
 use parking_lot::Mutex;
-use std::{future::pending, sync::Arc};
+use std::{future::pending, sync::Arc, time::Duration};
 use tokio::sync::mpsc;
+
+/// From this long before the close, the table is kept in order all the time.
+const FINAL_STRETCH: Duration = Duration::from_millis(500);
 
 pub struct Computed {
     pub agreed: Arc<AgreedSet>,
     pub results: Arc<Results>,
     pub cleared: Cleared,
+    pub bidders: Task<Audience>,
 }
 
 struct Outlet {
@@ -99,10 +103,12 @@ async fn fill_table(
     mut from_desk: mpsc::UnboundedReceiver<Handover>,
     bids: Arc<Mutex<Vec<usize>>>,
 ) -> (Table, AgreedSet) {
-    let mut closed = false;
+    let (worker, mut closed) = (&live.post.worker, false);
     loop {
-        // From the close until the agreement we put the table in order, but drop that the moment there is news.
-        let mut untidy = closed.then_some(0);
+        // Sorting now saves time after the agreement, but gives way the moment there is news.
+        let close = worker.view().deployment(live.post.deployment).close_of(live.window);
+        let is_nearly_over = closed || worker.host.now() + FINAL_STRETCH >= close;
+        let mut untidy = (is_nearly_over || table.is_messy()).then_some(0);
         while let Some(from) = untidy.filter(|_| from_desk.is_empty()) {
             untidy = table.tidy(from);
         }
@@ -137,8 +143,11 @@ async fn evaluate(
     let lots = table.deal(auctions, agreed.sheets.iter().map(|(place, _)| *place), streams.len());
     let start =
         |(stream, lots)| worker.host.spawn_heavy(run_stream(post.engine.clone(), live.window, stream, lots));
+    let tasks: Vec<_> = streams.into_iter().zip(lots).map(start).collect();
+    let (set, shards) = (agreed.clone(), post.program.shards);
+    let bidders = worker.host.compute(move || Audience::of_bidders(set.sheets.iter().map(|(_, sheet)| &**sheet), shards));
     let mut whole = Part::default();
-    for task in streams.into_iter().zip(lots).map(start).collect::<Vec<_>>() {
+    for task in tasks {
         match task.await {
             Ok(part) => whole.append(part),
             Err(error) => {
@@ -157,7 +166,7 @@ async fn evaluate(
     counters.shards_computed += 1;
     counters.bids_cleared += bids;
     counters.and_gates += and_gates;
-    Computed { agreed, results, cleared }
+    Computed { agreed, results, cleared, bidders }
 }
 
 /// The shard's auctions; `None` if we are so late that the ledger has forgotten them.

@@ -41,6 +41,31 @@ impl Places {
     }
 }
 
+impl Audience {
+    /// The part that is known before the results.
+    pub fn of_bidders<'a>(sheets: impl Iterator<Item = &'a Sheet>, shards: u16) -> Self {
+        let mut audience = BTreeMap::<Party, Places>::new();
+        for sheet in sheets {
+            let places = audience.entry(sheet.header.party).or_default();
+            sheet.header.bids.iter().for_each(|bid| places.insert((bid.auction / u32::from(shards)) as usize));
+        }
+        Self(audience)
+    }
+
+    pub fn with(mut self, results: &Results, form: &Form) -> Self {
+        for (place, result) in results.auctions.iter().enumerate() {
+            let recipients = match &result.outcome {
+                Outcome::Result { private, .. } => private.as_slice(),
+                Outcome::Abort { .. } => &[],
+            };
+            for party in form.parties(&result.parameters).chain(recipients.iter().map(|(party, _)| *party)) {
+                self.0.entry(party).or_default().insert(place);
+            }
+        }
+        self
+    }
+}
+
 impl Results {
     pub fn new(auctions: Vec<AuctionResult>, carry: Carry) -> Self {
         let leaves = auctions.iter().map(AuctionResult::digest).collect();
@@ -54,33 +79,6 @@ impl Results {
 
     pub fn root(&self) -> Digest {
         self.tree.root()
-    }
-
-    pub fn audience<'a>(
-        &self,
-        form: &Form,
-        shards: u16,
-        sheets: impl Iterator<Item = &'a Sheet>,
-    ) -> Audience {
-        let mut audience = BTreeMap::<Party, Places>::new();
-        for sheet in sheets {
-            let places = audience.entry(sheet.header.party).or_default();
-            sheet
-                .header
-                .bids
-                .iter()
-                .for_each(|bid| places.insert((bid.auction / u32::from(shards)) as usize));
-        }
-        for (place, result) in self.auctions.iter().enumerate() {
-            let recipients = match &result.outcome {
-                Outcome::Result { private, .. } => private.as_slice(),
-                Outcome::Abort { .. } => &[],
-            };
-            for party in form.parties(&result.parameters).chain(recipients.iter().map(|(party, _)| *party)) {
-                audience.entry(party).or_default().insert(place);
-            }
-        }
-        Audience(audience)
     }
 
     /// A party's excerpt, or its table of contents if it is large and not wanted `whole`.

@@ -101,6 +101,12 @@ impl Table {
         self.sheets.push(sheet);
     }
 
+    /// Whether the table has grown by a third since it was in order. Tidying only then costs a few passes in all.
+    pub fn is_messy(&self) -> bool {
+        let (lines, sorted) = self.auctions.iter().fold((0, 0), |(lines, sorted), it| (lines + it.lines.len(), sorted + it.sorted));
+        3 * lines > 4 * sorted
+    }
+
     /// Puts one more auction in order ahead of time. Returns where to go on, or `None` if all are in order.
     pub fn tidy(&mut self, from: usize) -> Option<usize> {
         let place = (from..self.auctions.len()).find(|&place| !self.auctions[place].is_sorted())?;

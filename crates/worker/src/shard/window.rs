@@ -150,13 +150,9 @@ impl Live {
     /// Never returns if our results are not the published ones.
     async fn compute(&self, from_desk: mpsc::UnboundedReceiver<desk::Handover>) -> Record {
         let (post, host) = (&self.post, &self.post.worker.host);
-        let Computed { agreed, results, cleared } = clearing::clear(self, from_desk).await;
+        let Computed { agreed, results, cleared, bidders } = clearing::clear(self, from_desk).await;
         let _certifying = host.spawn(self.clone().certify(cleared.clone()));
-        let (form, shards) = (post.program.form.clone(), post.program.shards);
-        let (sheets, indexed) = (agreed.clone(), results.clone());
-        let audience = host
-            .compute(move || indexed.audience(&form, shards, sheets.sheets.iter().map(|(_, sheet)| &**sheet)))
-            .await;
+        let audience = bidders.await.with(&results, &post.program.form);
 
         let publication = self.publication().await;
         if publication.cleared != cleared {
