@@ -195,8 +195,6 @@ impl Follower {
                 if ledger.height() > view.ledger.height() {
                     view.ledger = ledger;
                 }
-                // We may have missed an order to erase some. Those that may be kept are sent again.
-                view.seeds.clear();
             }
             Feed::Entry(entry) => {
                 self.height += 1;
@@ -207,7 +205,10 @@ impl Follower {
             Feed::Seeds { epoch, seeds } => {
                 view.seeds.insert(epoch, Arc::new(codec::decode(&seeds).map_err(|_| Error::OtherCluster)?));
             }
-            Feed::Erase { epoch } => drop(view.seeds.remove(&epoch)),
+            Feed::Erase { epoch } => {
+                view.seeds.remove(&epoch);
+                view.erased = view.erased.max(Some(epoch));
+            }
             Feed::Routes { operator, deployment, workers } => {
                 view.routes.insert((deployment, operator), workers.into());
             }

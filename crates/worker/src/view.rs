@@ -13,6 +13,8 @@ const REMEMBERED_ROUNDS: u64 = 4;
 pub struct View {
     pub ledger: Ledger,
     pub seeds: BTreeMap<Epoch, Arc<Seeds>>,
+    /// The latest epoch whose seeds are gone for good.
+    pub erased: Option<Epoch>,
     pub routes: BTreeMap<(DeploymentId, OperatorId), Arc<[String]>>,
     /// The administrator has closed each deployment's windows up to this one.
     pub closed: BTreeMap<DeploymentId, Window>,
@@ -20,7 +22,7 @@ pub struct View {
 
 impl View {
     pub fn new(ledger: Ledger) -> Self {
-        Self { ledger, seeds: BTreeMap::new(), routes: BTreeMap::new(), closed: BTreeMap::new() }
+        Self { ledger, seeds: BTreeMap::new(), erased: None, routes: BTreeMap::new(), closed: BTreeMap::new() }
     }
 
     /// For a deployment that this view or an earlier one has shown. The ledger never goes back.

@@ -53,7 +53,7 @@ pub struct Account {
     unchecked: Arc<Semaphore>,
 }
 
-/// Some of a party's room for unchecked sheets, given back when it is dropped.
+/// Some of a sender's room in a queue, given back when it is dropped.
 pub type Room = OwnedSemaphorePermit;
 
 impl Account {

@@ -85,7 +85,7 @@ fn fact(view: &View, account: &Account, request: Request) -> Option<Reply> {
         Request::PadKeys { epoch } => {
             let keys = match view.seeds.get(&epoch) {
                 Some(seeds) => codec::encode(&seeds.pad_keys(deployment.id, account.party)),
-                None if epoch < view.ledger.epoch() => Default::default(),
+                None if Some(epoch) <= view.erased => Default::default(),
                 None => return None,
             };
             Some(Reply::PadKeys { epoch, keys })
@@ -136,7 +136,8 @@ fn ask(gateway: &Arc<Gateway>, account: &Arc<Account>, shard: Shard, request: Re
 
 async fn submit(gateway: &Arc<Gateway>, account: &Arc<Account>, sheets: Vec<Sheet>) {
     let worker = &gateway.worker;
-    let shards = worker.view().deployment(account.deployment).program.shards;
+    let view = worker.view();
+    let program = &view.deployment(account.deployment).program;
     let mut piles = BTreeMap::<Result<Shard, Refusal>, Vec<Sheet>>::new();
     for sheet in sheets {
         let shard = sheet.header.shard;
@@ -144,11 +145,12 @@ async fn submit(gateway: &Arc<Gateway>, account: &Arc<Account>, sheets: Vec<Shee
         {
             (false, _) => Err(Refusal::WrongProgram),
             (_, false) => Err(Refusal::BadSignature),
-            _ if shard.index >= shards => Err(Refusal::Malformed),
+            _ if shard.index >= program.shards || shard.window.stage >= program.form.stages => Err(Refusal::Malformed),
             _ => Ok(shard),
         };
         piles.entry(pile).or_default().push(sheet);
     }
+    drop(view);
     for (pile, sheets) in piles {
         match pile.map(|shard| (shard, worker.post(account.deployment, shard.index))) {
             Ok((shard, Some(post))) => {

@@ -32,6 +32,10 @@ const UNCONFIRMED_PIECES_MAX: u32 = 256;
 pub struct Downloads(Mutex<BTreeMap<Window, mpsc::Sender<(OperatorId, Piece)>>>);
 
 impl Downloads {
+    pub fn wants(&self, piece: &Piece) -> bool {
+        self.0.lock().get(&piece.shard.window).is_some_and(|download| !download.is_closed())
+    }
+
     pub fn deliver(&self, from: OperatorId, piece: Piece) {
         if let Some(download) =
             self.0.lock().get(&piece.shard.window).filter(|_| piece.bytes.len() <= PIECE_BYTES)

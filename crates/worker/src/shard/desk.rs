@@ -30,7 +30,7 @@ const MAIL_AT_ONCE: usize = 64;
 pub enum Mail {
     Sheets(Arc<Account>, Vec<InspectedSheet>, Room),
     MySheets(Arc<Account>),
-    Peer(OperatorId, Message),
+    Peer(OperatorId, Message, Room),
     Close,
     /// The window's record is stored, so its journal can go.
     Finish,
@@ -158,7 +158,7 @@ impl Clerk {
                     .tell(&Reply::MySheets { shard, sheets: own.map(|sheet| Sheet::clone(sheet)).collect() });
             }
             Mail::MySheets(_) => {}
-            Mail::Peer(from, message) => self.intake.receive(from, message, ledger, &mut self.random),
+            Mail::Peer(from, message, _room) => self.intake.receive(from, message, ledger, &mut self.random),
             Mail::Close => self.intake.close(ledger),
             Mail::Finish => self.finished = true,
         }

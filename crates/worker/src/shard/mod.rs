@@ -9,6 +9,7 @@ mod checks;
 mod clearing;
 mod desk;
 mod life;
+mod peers;
 mod pool;
 mod results;
 mod table;
@@ -19,12 +20,12 @@ use crate::{
     gateway::{Account, Room},
     latest::Latest,
     view::View,
-    wire::{COUNTERPART_LIMITS, Greeting, JOINT_LIMITS, Note, split_window},
+    wire::{COUNTERPART_LIMITS, Greeting, JOINT_LIMITS, Note},
     worker::Worker,
 };
 use archive::{Archive, Query};
 use bulkhead_engine::Engine;
-use bulkhead_host::{Event, Inbox, Mesh, Tasks};
+use bulkhead_host::{Mesh, Tasks};
 use bulkhead_intake::Start;
 use bulkhead_primitives::{DeploymentId, OperatorId, Shard, Window, codec};
 use bulkhead_protocol::{
@@ -121,9 +122,9 @@ impl Post {
         worker.posts.lock().insert((deployment, index), Arc::downgrade(&post));
 
         let mut tasks = Tasks::default();
-        tasks.keep(worker.host.spawn(post.clone().follow_routes()));
-        tasks.keep(worker.host.spawn(post.clone().sort_notes(notes)));
-        tasks.keep(worker.host.spawn(post.clone().sort_frames(frames)));
+        tasks.keep(worker.host.spawn(peers::follow_routes(post.clone())));
+        tasks.keep(worker.host.spawn(peers::sort_notes(post.clone(), notes)));
+        tasks.keep(worker.host.spawn(peers::sort_frames(post.clone(), frames)));
         tasks.keep(worker.spawn_vital(archive::answer(post.clone(), queries)));
         tasks.keep(worker.spawn_vital(adoption::fill_gaps(post.clone())));
         Ok((post, tasks))
@@ -173,58 +174,6 @@ impl Post {
         self.serving.store(true, Ordering::Relaxed);
         self.worker.report_serving();
         Ok(())
-    }
-
-    async fn follow_routes(self: Arc<Self>) {
-        let (worker, mut view) = (&self.worker, self.worker.view());
-        loop {
-            for peer in worker.roster.committee().peers(worker.me) {
-                if let Some((address, key)) =
-                    view.route(peer, self.deployment, self.index).zip(worker.roster.key(peer))
-                {
-                    self.counterparts.route(peer, address, key);
-                    self.joint.route(peer, address, key);
-                }
-            }
-            view = worker.view_after(&view).await;
-        }
-    }
-
-    async fn sort_notes(self: Arc<Self>, mut inbox: Inbox) {
-        loop {
-            let (from, Event::Frame(frame)) = inbox.recv().await else { continue };
-            match codec::decode(&frame) {
-                Ok(Note::Intake(window, message)) => {
-                    if let Some(mailbox) = self.mailbox(window) {
-                        mailbox.desk.send(Mail::Peer(from, message)).await.ok();
-                    }
-                }
-                Ok(Note::Vote(vote)) => {
-                    if let Some(mailbox) =
-                        self.mailbox(vote.statement.shard.window).filter(|_| vote.signer == from)
-                    {
-                        mailbox.votes.update(|votes| votes.push_from(vote));
-                    }
-                }
-                Ok(Note::WantPiece(window, number)) => {
-                    self.archive.ask(window, Query::PeerPiece(from, number))
-                }
-                Ok(Note::Piece(piece)) => self.downloads.deliver(from, piece),
-                Err(codec::Malformed) => {}
-            }
-        }
-    }
-
-    async fn sort_frames(self: Arc<Self>, mut inbox: Inbox) {
-        loop {
-            if let (from, Event::Frame(frame)) = inbox.recv().await
-                && let Some((window, frame)) = split_window(&frame)
-                && let Some(mailbox) = self.mailbox(window)
-                && let Some(computation) = mailbox.computation.get()
-            {
-                computation.deliver(from, frame);
-            }
-        }
     }
 
     /// Takes sheets of one window from their own party.

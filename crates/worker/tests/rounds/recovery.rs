@@ -1,5 +1,6 @@
-use crate::trial::Trial;
-use bulkhead_protocol::operator::Policy;
+use crate::trial::{Site, Trial};
+use bulkhead_primitives::codec;
+use bulkhead_protocol::{operator::Policy, record::Record};
 use bulkhead_simulator::Weather;
 use std::time::Duration;
 
@@ -159,4 +160,53 @@ fn rounds_finish_in_a_storm() {
         site.at(0, -3000).await;
         site.world.set_weather(Weather { straggle_max: Duration::from_secs(1), ..Weather::STORMY });
     });
+}
+
+const FIRST_RECORD: &str = "record-d0-r0-s0-0";
+
+/// Stops a worker, and gives its record of the first round.
+async fn first_record(site: &Site, operator: u8) -> Option<Record> {
+    let (_, pieces) = site.worker(operator, 0).boot().open_journal(FIRST_RECORD).await.unwrap();
+    codec::decode(&pieces.concat()).ok()
+}
+
+async fn replace_first_record(site: &Site, operator: u8, bytes: bytes::Bytes) {
+    let host = site.worker(operator, 0).boot();
+    host.destroy_journal(FIRST_RECORD).await.unwrap();
+    let (mut journal, _) = host.open_journal(FIRST_RECORD).await.unwrap();
+    journal.append(bytes);
+    journal.sync().await.unwrap();
+    site.start_worker(operator, 0);
+    site.serving(operator).await;
+}
+
+#[test]
+fn a_false_record_is_never_adopted_and_a_damaged_one_is_fetched_again() {
+    let spoilers: [fn(&mut Record); 4] = [
+        |record| drop(record.sheets.pop()),
+        |record| record.sheets[0].signature.0[0] ^= 1,
+        |record| record.results.swap(0, 1),
+        |record| drop(record.carry.0.pop()),
+    ];
+    let findings = Trial { rounds: 4, ..Trial::default() }.run(13, async |site| {
+        site.at(0, 1000).await;
+        let genuine = first_record(site, 0).await.unwrap();
+        for (operator, spoil) in (0..).zip(spoilers) {
+            let mut record = genuine.clone();
+            spoil(&mut record);
+            replace_first_record(site, operator, codec::encode(&record)).await;
+        }
+        replace_first_record(site, 4, codec::encode(&genuine).slice(..100)).await;
+        site.worker(5, 0).wipe();
+        site.start_worker(5, 0);
+        site.serving(5).await;
+        site.serving(4).await;
+        for operator in [4, 5] {
+            let record = first_record(site, operator).await.unwrap();
+            site.start_worker(operator, 0);
+            assert_eq!((&record.results, &record.carry), (&genuine.results, &genuine.carry));
+            assert!(genuine.sheets.iter().all(|sheet| record.sheets.contains(sheet)));
+        }
+    });
+    assert!(findings.count("record-refused") > 0 && findings.count("record-damaged") == 1);
 }

@@ -1,0 +1,78 @@
+//! Hearing from the counterparts, any two of whom may be flooding us.
+//!
+//! Their notes share the desk with the bidders' sheets. So each has an allowance, and only so much room in the
+//! desks' mail. A note beyond either is dropped: an honest peer stays far below them, and sends again anyway.
+
+use super::{Post, archive::Query, desk::Mail};
+use crate::{
+    gateway::Allowance,
+    wire::{COUNTERPART_LIMITS, Note, split_window},
+};
+use bulkhead_host::{Event, Inbox};
+use bulkhead_primitives::codec;
+use std::sync::Arc;
+use tokio::sync::Semaphore;
+
+/// What a note costs beyond its bytes: about the check of one signature.
+const NOTE_BYTES: usize = 2 << 10;
+const ROOM_BYTES: usize = 2 * COUNTERPART_LIMITS.frame_bytes;
+
+pub async fn follow_routes(post: Arc<Post>) {
+    let (worker, mut view) = (&post.worker, post.worker.view());
+    loop {
+        for peer in worker.roster.committee().peers(worker.me) {
+            if let Some((address, key)) = view.route(peer, post.deployment, post.index).zip(worker.roster.key(peer)) {
+                post.counterparts.route(peer, address, key);
+                post.joint.route(peer, address, key);
+            }
+        }
+        view = worker.view_after(&view).await;
+    }
+}
+
+pub async fn sort_notes(post: Arc<Post>, mut inbox: Inbox) {
+    let (host, committee) = (&post.worker.host, post.worker.roster.committee());
+    let limits = |_| (Allowance::default(), Arc::new(Semaphore::new(ROOM_BYTES)));
+    let limits: Vec<_> = committee.operators().map(limits).collect();
+    loop {
+        let (from, Event::Frame(frame)) = inbox.recv().await else { continue };
+        let ((allowance, room), now) = (&limits[from.index()], host.now());
+        if !allowance.debt(now).is_zero() {
+            continue;
+        }
+        let note = codec::decode(&frame);
+        let is_wanted = matches!(&note, Ok(Note::Piece(piece)) if post.downloads.wants(piece));
+        let cost_bytes = NOTE_BYTES + if is_wanted { 0 } else { frame.len() };
+        allowance.charge(cost_bytes, now);
+        match note {
+            Ok(Note::Intake(window, message)) => {
+                if let Some(mailbox) = post.mailbox(window)
+                    && let Ok(room) = room.clone().try_acquire_many_owned(cost_bytes as u32)
+                {
+                    mailbox.desk.send(Mail::Peer(from, message, room)).await.ok();
+                }
+            }
+            Ok(Note::Vote(vote)) => {
+                if let Some(mailbox) = post.mailbox(vote.statement.shard.window).filter(|_| vote.signer == from) {
+                    mailbox.votes.update(|votes| votes.push_from(vote));
+                }
+            }
+            Ok(Note::WantPiece(window, number)) => post.archive.ask(window, Query::PeerPiece(from, number)),
+            Ok(Note::Piece(piece)) => post.downloads.deliver(from, piece),
+            Err(codec::Malformed) => {}
+        }
+    }
+}
+
+/// The computation has limits of its own.
+pub async fn sort_frames(post: Arc<Post>, mut inbox: Inbox) {
+    loop {
+        if let (from, Event::Frame(frame)) = inbox.recv().await
+            && let Some((window, frame)) = split_window(&frame)
+            && let Some(mailbox) = post.mailbox(window)
+            && let Some(computation) = mailbox.computation.get()
+        {
+            computation.deliver(from, frame);
+        }
+    }
+}
