@@ -22,7 +22,13 @@ pub struct View {
 
 impl View {
     pub fn new(ledger: Ledger) -> Self {
-        Self { ledger, seeds: BTreeMap::new(), erased: None, routes: BTreeMap::new(), closed: BTreeMap::new() }
+        Self {
+            ledger,
+            seeds: BTreeMap::new(),
+            erased: None,
+            routes: BTreeMap::new(),
+            closed: BTreeMap::new(),
+        }
     }
 
     /// For a deployment that this view or an earlier one has shown. The ledger never goes back.

@@ -8,7 +8,12 @@
 
 use async_task::Runnable;
 use parking_lot::Mutex;
-use std::{collections::VecDeque, io, sync::Arc, thread::{self, Thread}};
+use std::{
+    collections::VecDeque,
+    io,
+    sync::Arc,
+    thread::{self, Thread},
+};
 use tokio::runtime::Handle;
 
 pub struct HeavyPool {
@@ -25,8 +30,7 @@ struct Queue {
 
 impl HeavyPool {
     pub fn start(threads: usize, light: &Handle) -> io::Result<Arc<Self>> {
-        let pool =
-            Arc::new(Self { queue: Mutex::new(Some(Queue::default())), threads });
+        let pool = Arc::new(Self { queue: Mutex::new(Some(Queue::default())), threads });
         for _ in 0..threads {
             let (pool, light) = (pool.clone(), light.clone());
             thread::Builder::new().name("heavy".into()).spawn(move || {

@@ -145,7 +145,9 @@ async fn submit(gateway: &Arc<Gateway>, account: &Arc<Account>, sheets: Vec<Shee
         {
             (false, _) => Err(Refusal::WrongProgram),
             (_, false) => Err(Refusal::BadSignature),
-            _ if shard.index >= program.shards || shard.window.stage >= program.form.stages => Err(Refusal::Malformed),
+            _ if shard.index >= program.shards || shard.window.stage >= program.form.stages => {
+                Err(Refusal::Malformed)
+            }
             _ => Ok(shard),
         };
         piles.entry(pile).or_default().push(sheet);

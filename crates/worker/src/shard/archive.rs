@@ -1,55 +1,41 @@
 //! Published windows: their results for those who watch, and their records for anyone.
 //!
-//! The latest results are in memory. Everything else is read from the record's journal when it is asked for, by
-//! one task that keeps only the record that it read last. So memory does not grow with the number of rounds, and
-//! whoever makes it read pays for that out of their own allowance.
+//! The latest results are in memory. For anything else the `librarian` reads the record's journal.
 //!
 //! A record counts as stored once the window's intake journal is gone, which a crash cannot leave half done.
 
 use super::{
-    Post,
+    librarian::{self, Counter, Query, Queues},
     results::{Audience, Results},
 };
-use crate::{
-    Error,
-    gateway::{Account, Allowance, Room},
-    latest::Latest,
-    wire::Note,
-};
+use crate::{Error, gateway::Account, latest::Latest};
 use bulkhead_host::Host;
-use bulkhead_primitives::{DeploymentId, OperatorId, Party, Shard, Window, codec};
+use bulkhead_primitives::{DeploymentId, Party, Shard, Window, codec};
 use bulkhead_protocol::{
-    bidder::{Interest, Reply},
+    bidder::Interest,
     motion::Program,
-    receipt::{Basis, Receipt},
-    record::{PIECE_BYTES, Piece, Record},
+    record::{PIECE_BYTES, Record},
     results::Publication,
-    sheet::{Refusal, Sheet, SheetId},
 };
-use bytes::Bytes;
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
-    time::Duration,
 };
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::oneshot;
 
 /// How many windows' results stay in memory.
 const RECENT_WINDOWS: usize = 3;
 /// How many tasks share the telling of watchers.
 const HANDS_MAX: usize = 8;
-const QUERIES_MAX: usize = 4096;
 /// How many different interests one party may have waiting on one window, and how long a list in each.
 const INTERESTS_MAX: usize = 4;
 const INTEREST_AUCTIONS_MAX: usize = 1 << 16;
-/// How long the record that was read last stays in memory unused.
-const CACHE_TIME: Duration = Duration::from_secs(20);
 
 pub fn intake_journal(shard: Shard) -> String {
     format!("intake-{shard}")
 }
 
-fn record_journal(shard: Shard) -> String {
+pub fn record_journal(shard: Shard) -> String {
     format!("record-{shard}")
 }
 
@@ -73,30 +59,20 @@ pub struct Announcement {
 impl Announcement {
     pub fn of(record: &Record, program: &Program) -> Self {
         let results = Arc::new(Results::new(record.results.clone(), record.carry.clone()));
-        let audience = Audience::of_bidders(record.sheets.iter(), program.shards).with(&results, &program.form);
+        let audience =
+            Audience::of_bidders(record.sheets.iter(), program.shards).with(&results, &program.form);
         Self { publication: record.publication.clone(), results, audience }
     }
 
-    fn tell(&self, account: &Account, also: &Interest, whole: bool) {
+    pub fn tell(&self, account: &Account, also: &Interest, whole: bool) {
         account.tell(&self.results.answer(&self.publication, &self.audience, account.party, also, whole));
     }
 }
 
-/// A question about a stored window.
-pub enum Query {
-    Watch(Arc<Account>, Interest, bool),
-    Verdicts(Arc<Account>, Vec<SheetId>, #[expect(dead_code, reason = "held until answered")] Room),
-    MySheets(Arc<Account>),
-    Piece(Arc<Account>, u32),
-    PeerPiece(OperatorId, u32),
-    Announcement(oneshot::Sender<Arc<Announcement>>),
-}
-
 pub struct Archive {
     host: Host,
-    index: u16,
     shelves: Latest<Shelves>,
-    queries: mpsc::Sender<(Window, Query)>,
+    queries: Counter,
 }
 
 #[derive(Default)]
@@ -116,19 +92,15 @@ struct Watcher {
 }
 
 impl Archive {
-    pub async fn open(
-        host: &Host,
-        deployment: DeploymentId,
-        index: u16,
-    ) -> Result<(Self, mpsc::Receiver<(Window, Query)>), Error> {
+    pub async fn open(host: &Host, deployment: DeploymentId, index: u16) -> Result<(Self, Queues), Error> {
         let journals: BTreeSet<String> = host.journals().await?.into_iter().collect();
         let stored = (journals.iter().filter_map(|journal| recorded_shard(journal)))
             .filter(|shard| (shard.window.deployment, shard.index) == (deployment, index))
             .filter(|shard| !journals.contains(&intake_journal(*shard)))
             .map(|shard| shard.window);
         let shelves = Latest::new(Shelves { stored: stored.collect(), ..Shelves::default() });
-        let (queries, receiver) = mpsc::channel(QUERIES_MAX);
-        Ok((Self { host: host.clone(), index, shelves, queries }, receiver))
+        let (queries, receiver) = librarian::queues();
+        Ok((Self { host: host.clone(), shelves, queries }, receiver))
     }
 
     pub fn is_stored(&self, window: Window) -> bool {
@@ -140,6 +112,11 @@ impl Archive {
         if !self.is_stored(window) {
             self.shelves.update(|shelves| shelves.missing.insert(window));
         }
+    }
+
+    /// Notes that a stored record cannot be read.
+    pub fn lose(&self, window: Window) {
+        self.shelves.update(|shelves| (shelves.stored.remove(&window), shelves.missing.insert(window)));
     }
 
     /// Waits until there are any, and gives the latest first.
@@ -166,7 +143,8 @@ impl Archive {
                 return announcement;
             }
             let (answer, answered) = oneshot::channel();
-            if self.queries.send((window, Query::Announcement(answer))).await.is_err() {
+            let query = Query::Announcement(answer);
+            if self.queries.queue_for(&query).send((window, query)).await.is_err() {
                 return std::future::pending().await;
             }
             if let Ok(announcement) = answered.await {
@@ -182,7 +160,7 @@ impl Archive {
     /// Dropped if the window is not stored, or if too much is being asked.
     pub fn ask(&self, window: Window, query: Query) {
         if self.is_stored(window) {
-            self.queries.try_send((window, query)).ok();
+            self.queries.queue_for(&query).try_send((window, query)).ok();
         }
     }
 
@@ -249,109 +227,10 @@ impl Archive {
         self.shelves.update(|shelves| {
             shelves.missing.remove(&shard.window);
             shelves.stored.insert(shard.window);
+            // These came after it had left `recent`. They will ask again.
+            shelves.watchers.remove(&shard.window);
         });
         Ok(())
-    }
-}
-
-/// A record that has been read back.
-struct Volume {
-    shard: Shard,
-    pieces: Vec<Bytes>,
-    sheets: Vec<Sheet>,
-    ids: BTreeSet<SheetId>,
-    announcement: Arc<Announcement>,
-}
-
-impl Volume {
-    /// `None`, and the window is missing again, if its journal turns out to be damaged.
-    async fn read(post: &Arc<Post>, window: Window) -> Result<Option<Arc<Self>>, Error> {
-        let (Archive { host, index, shelves, .. }, post) = (&post.archive, post.clone());
-        let shard = window.shard(*index);
-        let (_, pieces) = host.open_journal(&record_journal(shard)).await?;
-        let decode = move || {
-            let record: Record = codec::decode(&pieces.concat()).ok()?;
-            let ids = record.sheets.iter().map(|sheet| sheet.id(post.worker.roster.genesis())).collect();
-            let announcement = Arc::new(Announcement::of(&record, &post.program));
-            Some(Arc::new(Self { shard, pieces, sheets: record.sheets, ids, announcement }))
-        };
-        let volume = host.compute(decode).await;
-        if volume.is_none() {
-            tracing::warn!(path = "record-damaged", %shard, "a stored record cannot be read");
-            shelves.update(|shelves| (shelves.stored.remove(&window), shelves.missing.insert(window)));
-        }
-        Ok(volume)
-    }
-
-    fn piece(&self, number: u32) -> Option<Piece> {
-        let bytes = self.pieces.get(number as usize)?.clone();
-        Some(Piece { shard: self.shard, number, of: self.pieces.len() as u32, bytes })
-    }
-
-    fn answer(&self, post: &Post, query: Query) {
-        match query {
-            Query::Watch(account, also, whole) => self.announcement.tell(&account, &also, whole),
-            Query::Verdicts(account, ids, _) => {
-                let (counted, late): (Vec<_>, Vec<_>) = ids.into_iter().partition(|id| self.ids.contains(id));
-                if !late.is_empty() {
-                    account.tell(&Reply::Refused { sheets: late, reason: Refusal::Late });
-                }
-                let (worker, counted) = (&post.worker, counted.into_iter().map(|id| ((), id)).collect());
-                for ((), receipt) in Receipt::issue(
-                    counted,
-                    self.shard,
-                    Basis::AgreedSet,
-                    (&worker.roster, worker.me, &worker.key),
-                ) {
-                    account.tell(&Reply::Receipt(Box::new(receipt)));
-                }
-            }
-            Query::MySheets(account) => {
-                account.charge(8 * self.sheets.len());
-                let own = self.sheets.iter().filter(|sheet| sheet.header.party == account.party);
-                account.tell(&Reply::MySheets { shard: self.shard, sheets: own.cloned().collect() });
-            }
-            Query::Piece(account, number) => {
-                self.piece(number).into_iter().for_each(|piece| account.tell(&Reply::Record(piece)))
-            }
-            Query::PeerPiece(peer, number) => {
-                self.piece(number).into_iter().for_each(|piece| post.tell(peer, &Note::Piece(piece)))
-            }
-            Query::Announcement(answer) => drop(answer.send(self.announcement.clone())),
-        }
-    }
-}
-
-/// Answers questions about stored windows, one after another.
-pub async fn answer(post: Arc<Post>, mut queries: mpsc::Receiver<(Window, Query)>) -> Result<(), Error> {
-    let (host, committee) = (&post.worker.host, post.worker.roster.committee());
-    let peers: Vec<_> = committee.operators().map(|_| Allowance::default()).collect();
-    let mut cached: Option<Arc<Volume>> = None;
-    loop {
-        let Some((window, query)) = host.timeout(CACHE_TIME, queries.recv()).await.flatten() else {
-            cached = None;
-            continue;
-        };
-        let payer = match &query {
-            Query::Watch(account, ..)
-            | Query::Verdicts(account, ..)
-            | Query::MySheets(account)
-            | Query::Piece(account, _) => Some(&account.allowance),
-            Query::PeerPiece(peer, _) => peers.get(peer.index()),
-            Query::Announcement(_) => None,
-        };
-        if payer.is_some_and(|payer| !payer.debt(host.now()).is_zero()) || !post.archive.is_stored(window) {
-            continue;
-        }
-        let mut cost_bytes = if matches!(query, Query::PeerPiece(..)) { PIECE_BYTES / 4 } else { 0 };
-        if cached.take_if(|volume| volume.shard.window != window).is_some() || cached.is_none() {
-            cached = Volume::read(&post, window).await?;
-            cost_bytes += cached.iter().flat_map(|volume| &volume.pieces).map(Bytes::len).sum::<usize>();
-        }
-        payer.inspect(|payer| payer.charge(cost_bytes, host.now()));
-        if let Some(volume) = &cached {
-            volume.answer(&post, query);
-        }
     }
 }
 

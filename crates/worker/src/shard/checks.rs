@@ -38,7 +38,13 @@ pub struct Checked {
 
 impl Checks {
     pub fn new(host: Host) -> Self {
-        Self { host, queues: BTreeMap::new(), turns: VecDeque::new(), running: FuturesUnordered::new(), gathering: None }
+        Self {
+            host,
+            queues: BTreeMap::new(),
+            turns: VecDeque::new(),
+            running: FuturesUnordered::new(),
+            gathering: None,
+        }
     }
 
     /// The room is given back once the last of the sheets is in a batch.

@@ -145,7 +145,9 @@ async fn evaluate(
         |(stream, lots)| worker.host.spawn_heavy(run_stream(post.engine.clone(), live.window, stream, lots));
     let tasks: Vec<_> = streams.into_iter().zip(lots).map(start).collect();
     let (set, shards) = (agreed.clone(), post.program.shards);
-    let bidders = worker.host.compute(move || Audience::of_bidders(set.sheets.iter().map(|(_, sheet)| &**sheet), shards));
+    let bidders = worker
+        .host
+        .compute(move || Audience::of_bidders(set.sheets.iter().map(|(_, sheet)| &**sheet), shards));
     let mut whole = Part::default();
     for task in tasks {
         match task.await {

@@ -8,6 +8,7 @@ mod archive;
 mod checks;
 mod clearing;
 mod desk;
+mod librarian;
 mod life;
 mod peers;
 mod pool;
@@ -23,7 +24,7 @@ use crate::{
     wire::{COUNTERPART_LIMITS, Greeting, JOINT_LIMITS, Note},
     worker::Worker,
 };
-use archive::{Archive, Query};
+use archive::Archive;
 use bulkhead_engine::Engine;
 use bulkhead_host::{Mesh, Tasks};
 use bulkhead_intake::Start;
@@ -38,6 +39,7 @@ use bulkhead_protocol::{
     sheet::{Refusal, Sheet},
 };
 use desk::Mail;
+use librarian::Query;
 use life::Mark;
 use std::{
     collections::BTreeMap,
@@ -125,7 +127,7 @@ impl Post {
         tasks.keep(worker.host.spawn(peers::follow_routes(post.clone())));
         tasks.keep(worker.host.spawn(peers::sort_notes(post.clone(), notes)));
         tasks.keep(worker.host.spawn(peers::sort_frames(post.clone(), frames)));
-        tasks.keep(worker.spawn_vital(archive::answer(post.clone(), queries)));
+        tasks.keep(worker.spawn_vital(librarian::answer(post.clone(), queries)));
         tasks.keep(worker.spawn_vital(adoption::fill_gaps(post.clone())));
         Ok((post, tasks))
     }

@@ -3,7 +3,7 @@
 //! Their notes share the desk with the bidders' sheets. So each has an allowance, and only so much room in the
 //! desks' mail. A note beyond either is dropped: an honest peer stays far below them, and sends again anyway.
 
-use super::{Post, archive::Query, desk::Mail};
+use super::{Post, desk::Mail, librarian::Query};
 use crate::{
     gateway::Allowance,
     wire::{COUNTERPART_LIMITS, Note, split_window},
@@ -21,7 +21,9 @@ pub async fn follow_routes(post: Arc<Post>) {
     let (worker, mut view) = (&post.worker, post.worker.view());
     loop {
         for peer in worker.roster.committee().peers(worker.me) {
-            if let Some((address, key)) = view.route(peer, post.deployment, post.index).zip(worker.roster.key(peer)) {
+            if let Some((address, key)) =
+                view.route(peer, post.deployment, post.index).zip(worker.roster.key(peer))
+            {
                 post.counterparts.route(peer, address, key);
                 post.joint.route(peer, address, key);
             }
@@ -53,7 +55,9 @@ pub async fn sort_notes(post: Arc<Post>, mut inbox: Inbox) {
                 }
             }
             Ok(Note::Vote(vote)) => {
-                if let Some(mailbox) = post.mailbox(vote.statement.shard.window).filter(|_| vote.signer == from) {
+                if let Some(mailbox) =
+                    post.mailbox(vote.statement.shard.window).filter(|_| vote.signer == from)
+                {
                     mailbox.votes.update(|votes| votes.push_from(vote));
                 }
             }

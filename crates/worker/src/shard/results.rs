@@ -47,7 +47,11 @@ impl Audience {
         let mut audience = BTreeMap::<Party, Places>::new();
         for sheet in sheets {
             let places = audience.entry(sheet.header.party).or_default();
-            sheet.header.bids.iter().for_each(|bid| places.insert((bid.auction / u32::from(shards)) as usize));
+            sheet
+                .header
+                .bids
+                .iter()
+                .for_each(|bid| places.insert((bid.auction / u32::from(shards)) as usize));
         }
         Self(audience)
     }

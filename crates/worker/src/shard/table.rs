@@ -103,7 +103,10 @@ impl Table {
 
     /// Whether the table has grown by a third since it was in order. Tidying only then costs a few passes in all.
     pub fn is_messy(&self) -> bool {
-        let (lines, sorted) = self.auctions.iter().fold((0, 0), |(lines, sorted), it| (lines + it.lines.len(), sorted + it.sorted));
+        let (lines, sorted) = self
+            .auctions
+            .iter()
+            .fold((0, 0), |(lines, sorted), it| (lines + it.lines.len(), sorted + it.sorted));
         3 * lines > 4 * sorted
     }
 
