@@ -2,7 +2,7 @@
 //!
 //! They are kept in volumes of about a megabyte, each named after the view that it follows. Only the last
 //! volume is in memory. Nothing waits for the archive before it delivers: until a block is synced here it
-//! stays on the [shelf](crate::shelf), and the engine's own journal has its finalization.
+//! stays on the [shelf](crate::shelf), and the votes that made it final are on their signers' disks.
 
 use crate::{Error, Final, View};
 use bulkhead_host::{Host, Journal};

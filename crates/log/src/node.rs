@@ -1,8 +1,8 @@
 //! The task that ties the log's parts together.
 //!
-//! An entry's way, in hops and syncs: to the leader (1 hop); the leader's vote is synced and goes out with
-//! the block (2); each vote to notarize is synced and sent (3); each vote to finalize likewise (4); the
-//! engine syncs the finalization; and the block is delivered. The shelf's sync overlaps the third hop.
+//! An entry takes four hops: to the leader, the leader's block and vote, the votes to notarize, and the votes
+//! to finalize. Each of the last three waits for one sync. The shelf's sync overlaps the third hop, and the
+//! archive's follows delivery.
 
 mod gossip;
 
@@ -10,7 +10,7 @@ use crate::{
     Block, Config, Error, Final, Message, Place, Status, View,
     archive::{Archive, Job},
     chain::{Chain, Step},
-    engine::{Call, Engine, Memory, Rules, Turn, store},
+    engine::{Call, Engine, Memory, Rules, Store, Turn},
     leader,
     message::RATION_PERIOD,
     pace::{Outlook, Pace},
@@ -18,7 +18,7 @@ use crate::{
     pool::Pool,
     shelf::{Keep, Shelf},
 };
-use bulkhead_host::{DiskError, Host, Inbox, Mesh, Ration, Task};
+use bulkhead_host::{Host, Inbox, Mesh, Ration, Task};
 use bulkhead_primitives::{Digest, OperatorId, Time, codec};
 use bytes::Bytes;
 use std::{
@@ -49,9 +49,8 @@ pub(crate) struct Node {
     ration: Ration<(OperatorId, &'static str)>,
     pace: Pace,
     disk: Disk,
-    /// The host on which the engine keeps its votes.
-    votes: Host,
-    votes_failed: mpsc::UnboundedReceiver<DiskError>,
+    /// Until the engine takes it.
+    store: Option<Store>,
     memory: Memory,
     forgot_votes: bool,
     /// We vote as soon as the archive has synced this view.
@@ -110,17 +109,11 @@ impl Node {
         let tip = chain.tip().view;
         let (shelf, candidates) = Shelf::open(host, tip).await?;
         candidates.into_iter().for_each(|block| chain.add_candidate(block.place(), block));
-        let (votes, mut votes_failed) = store::open(host).await?;
-        let memory = tokio::select! {
-            biased;
-            Some(error) = votes_failed.recv() => return Err(error.into()),
-            memory = Memory::read(&votes, &rules, tip) => memory?,
-        };
+        let store = Store::open(host).await?;
         Ok(Self {
             host: host.clone(),
-            memory,
-            votes_failed,
-            votes,
+            memory: Memory::read(&store, &rules, tip).await?,
+            store: Some(store),
             disk: Disk::start(host, &config, archive, shelf, tip),
             peers: Peers::new(committee, config.me, config.timing),
             pace: Pace::new(committee, config.timing, tip + 1),
@@ -156,7 +149,6 @@ impl Node {
             tokio::select! {
                 biased;
                 outcome = &mut self.disk.task => return outcome.and(Err(Error::Stopped)),
-                Some(error) = self.votes_failed.recv() => return Err(error.into()),
                 call = next_call(&mut self.engine) => self.serve(call?),
                 Some(command) = commands.recv() => self.obey(command),
                 Ok(()) = self.disk.archived.changed(), if self.vote_from.is_some() => {}
@@ -197,11 +189,20 @@ impl Node {
 
     /// The fence must be on our disk first, or after one more crash we might vote below it.
     fn start_voting_if_due(&mut self) {
-        if self.vote_from.take_if(|view| *view <= *self.disk.archived.borrow()).is_some() {
+        if self.vote_from.take_if(|view| *view <= *self.disk.archived.borrow()).is_some()
+            && let Some(store) = self.store.take()
+        {
             let (tip, certificate) = (self.chain.tip(), self.chain.certificate());
             tracing::info!(above = tip.view, "voting in the log");
-            self.engine =
-                Some(Engine::start(&self.votes, &self.rules, &self.config.key, &self.mesh, tip, certificate));
+            self.engine = Some(Engine::start(
+                &self.host,
+                store,
+                &self.rules,
+                &self.config.key,
+                &self.mesh,
+                tip,
+                certificate,
+            ));
             self.pace = Pace::new(self.config.roster.committee(), self.config.timing, tip.view + 1);
             self.pulse();
         }
@@ -219,6 +220,7 @@ impl Node {
             }
             Call::Finalized(proof) => self.chain.add_proof(proof),
             Call::Quit { view, voter } => self.pace.quit(view, voter),
+            Call::Flushed(span) => self.pace.flushed(span),
             Call::Misbehaved(peer) => self.shun(peer),
         }
     }
@@ -310,9 +312,11 @@ impl Node {
     fn tick_if_due(&mut self) -> Time {
         let Some(engine) = &self.engine else { return Time::NEVER };
         let (now, view) = (self.host.now(), self.pace.view());
+        let has_block = self.chain.has_candidate_for(view);
         let outlook = Outlook {
             now,
-            has_work: self.pool.len() > 0 || self.chain.has_candidate_for(view),
+            has_work: has_block || self.pool.len() > 0,
+            has_block,
             leader_is_suspect: self.peers.is_suspect(leader(self.config.roster.committee(), view), now),
             round_trip: self.peers.round_trip(),
         };

@@ -5,7 +5,8 @@
 //! give it a clock of our own. On that clock it gives up on a silent leader one tick into a view, gives up
 //! on the view after two, and repeats itself at each tick after that. We tick:
 //!
-//! - while there is work, once for each span of *patience*: two round trips and some slack;
+//! - while there is work, once for each span of *patience*: two round trips, two flushes of our own
+//!   disk and some slack. A leader whose block has come is alive, and gets one span more;
 //! - at once, work or no work, if the leader looks dead or slow, so an idle log waits at a good leader;
 //! - at once if t + 1 others have given up on the view, and at the next pulse if anyone has.
 //!
@@ -20,6 +21,7 @@ use std::{
 };
 
 const DOUBLINGS_MAX: usize = 8;
+const FLUSH_MAX: Duration = Duration::from_secs(1);
 
 pub(crate) struct Pace {
     committee: Committee,
@@ -31,6 +33,8 @@ pub(crate) struct Pace {
     waiting_since: Option<Time>,
     /// Views left with work undone since a block last became final.
     misses: usize,
+    /// How long our disk has been taking, which is our best guess at the leader's.
+    flush: Duration,
     /// Who has given up on this view and the next, by the engine's numbering.
     quitters: BTreeMap<View, BTreeSet<u32>>,
 }
@@ -40,13 +44,23 @@ pub(crate) struct Pace {
 pub(crate) struct Outlook {
     pub now: Time,
     pub has_work: bool,
+    pub has_block: bool,
     pub leader_is_suspect: bool,
     pub round_trip: Duration,
 }
 
 impl Pace {
     pub fn new(committee: Committee, timing: Timing, view: View) -> Self {
-        Self { committee, timing, view, ticks: 0, waiting_since: None, misses: 0, quitters: BTreeMap::new() }
+        Self {
+            committee,
+            timing,
+            view,
+            ticks: 0,
+            waiting_since: None,
+            misses: 0,
+            flush: Duration::ZERO,
+            quitters: BTreeMap::new(),
+        }
     }
 
     pub fn view(&self) -> View {
@@ -68,6 +82,12 @@ impl Pace {
         self.misses = 0;
     }
 
+    /// The estimate rises quickly and falls slowly. One stall of the disk, or of the clock, counts for little.
+    pub fn flushed(&mut self, span: Duration) {
+        let span = span.min(4 * (self.flush + self.timing.slack)).min(FLUSH_MAX);
+        self.flush = if span > self.flush { (self.flush + span) / 2 } else { (3 * self.flush + span) / 4 };
+    }
+
     pub fn quit(&mut self, view: View, voter: u32) {
         if (self.view..=self.view + 1).contains(&view) {
             self.quitters.entry(view).or_default().insert(voter);
@@ -80,18 +100,26 @@ impl Pace {
 
     pub fn patience(&self, round_trip: Duration) -> Duration {
         let doublings = self.misses.saturating_sub(self.committee.faults()).min(DOUBLINGS_MAX);
-        round_trip.saturating_mul(2).saturating_add(self.timing.slack).saturating_mul(1 << doublings)
+        round_trip
+            .saturating_add(self.flush)
+            .saturating_mul(2)
+            .saturating_add(self.timing.slack)
+            .saturating_mul(1 << doublings)
     }
 
     /// Whether to tick now. If not, when to ask again at the latest.
     pub fn poll(&mut self, outlook: Outlook) -> Result<(), Time> {
-        let Outlook { now, has_work, leader_is_suspect, round_trip } = outlook;
+        let Outlook { now, has_work, has_block, leader_is_suspect, round_trip } = outlook;
         // `min` is for a clock that was set back.
         self.waiting_since = has_work.then(|| self.waiting_since.map_or(now, |since| since.min(now)));
         let pass_over = leader_is_suspect && self.misses < self.committee.size();
         let hopeless = self.ticks == 0 && (pass_over || self.quitters() >= self.committee.witnesses());
         let patience = self.patience(round_trip);
-        let span = if self.ticks < 2 { patience } else { patience.max(self.timing.pulse) };
+        let span = match self.ticks {
+            0 if has_block => patience.saturating_mul(2),
+            0 | 1 => patience,
+            _ => patience.max(self.timing.pulse),
+        };
         let due = self.waiting_since.map_or(Time::NEVER, |since| since + span);
         if !hopeless && now < due {
             return Err(due);
@@ -117,6 +145,7 @@ mod tests {
     const IDLE: Outlook = Outlook {
         now: Time { unix_micros: 0 },
         has_work: false,
+        has_block: false,
         leader_is_suspect: false,
         round_trip: Duration::ZERO,
     };

@@ -2,6 +2,7 @@
 
 use super::{
     Proof, Rules,
+    gate::{Gate, Output},
     rules::{Certificate, Payload},
 };
 use crate::{Place, View};
@@ -21,6 +22,7 @@ use commonware_consensus::{
 use commonware_cryptography::{blake3, ed25519::PublicKey};
 use commonware_p2p::{BlockedSubscription, Blocker};
 use commonware_utils::{NZUsize, channel::ring};
+use std::time::Duration;
 use tokio::sync::{mpsc, oneshot};
 
 pub(crate) enum Call {
@@ -48,6 +50,8 @@ pub(crate) enum Call {
         view: View,
         voter: u32,
     },
+    /// How long a vote took to reach our disk.
+    Flushed(Duration),
     /// A peer sent something that no honest operator would.
     Misbehaved(OperatorId),
 }
@@ -71,6 +75,7 @@ impl Turn {
 #[derive(Clone)]
 pub(super) struct Caller {
     pub rules: Rules,
+    pub gate: Gate,
     pub calls: mpsc::UnboundedSender<Call>,
 }
 
@@ -89,7 +94,9 @@ impl Caller {
     }
 
     fn passed(&self, certificate: Certificate) -> Feedback {
-        self.call(Call::Entered { view: certificate.view().get() + 1, certificate: certificate.encode() })
+        let view = certificate.view().get() + 1;
+        self.gate.pass(Output::Call(Call::Entered { view, certificate: certificate.encode() }));
+        Feedback::Ok
     }
 }
 
@@ -145,7 +152,7 @@ impl Reporter for Caller {
             Activity::Certification(notarization) => self.passed(Certificate::Notarization(notarization)),
             Activity::Nullification(nullification) => self.passed(Certificate::Nullification(nullification)),
             Activity::Finalization(finalization) => {
-                self.call(Call::Finalized(Proof::of(&finalization)));
+                self.gate.pass(Output::Call(Call::Finalized(Proof::of(&finalization))));
                 self.passed(Certificate::Finalization(finalization))
             }
             Activity::Nullify(vote) => {

@@ -2,15 +2,17 @@
 
 mod calls;
 mod clock;
+mod gate;
 mod rules;
-pub(crate) mod store;
+mod store;
 mod wire;
 
 pub(crate) use calls::{Call, Turn};
 pub(crate) use rules::{Proof, Rules, Vote};
+pub(crate) use store::Store;
 
 use crate::{Channel, Error, Place, View};
-use bulkhead_host::{Host, Mesh, commonware::Context};
+use bulkhead_host::{DiskError, Host, Mesh, Task, commonware::Context};
 use bulkhead_primitives::{OperatorId, SecretKey};
 use bytes::Bytes;
 use calls::Caller;
@@ -31,6 +33,7 @@ use commonware_parallel::Sequential;
 use commonware_runtime::{Handle, ReadOptions, Supervisor, buffer::paged::CacheRef};
 use commonware_storage::journal::segmented::variable as journal;
 use commonware_utils::{NZDuration, NZU16, NZUsize};
+use gate::Gate;
 use rules::{Certificate, Payload};
 use std::{collections::BTreeSet, num::NonZeroUsize, sync::Arc, time::Duration};
 use tokio::sync::mpsc;
@@ -51,12 +54,14 @@ pub(crate) struct Engine {
     inlets: [wire::Inlet; 3],
     calls: mpsc::UnboundedReceiver<Call>,
     handle: Handle<()>,
+    gate: Task<Result<(), DiskError>>,
 }
 
 impl Engine {
-    /// Starts to vote above `tip`, which has this certificate unless it is the genesis. `host` has the [`store`].
+    /// Starts to vote above `tip`, which has this certificate unless it is the genesis.
     pub fn start(
         host: &Host,
+        store: Store,
         rules: &Rules,
         key: &SecretKey,
         mesh: &Mesh,
@@ -64,7 +69,9 @@ impl Engine {
         certificate: Option<&Bytes>,
     ) -> Self {
         let (caller, calls) = mpsc::unbounded_channel();
-        let caller = Caller { rules: rules.clone(), calls: caller };
+        let context = Context::new(&store.host());
+        let (gate, keeping) = Gate::new(host.clone(), store, mesh.clone(), caller.clone());
+        let caller = Caller { rules: rules.clone(), gate: gate.clone(), calls: caller };
         let floor = certificate.and_then(|certificate| rules.decode(certificate));
         let config = simplex::Config {
             scheme: rules.signer(key),
@@ -93,11 +100,18 @@ impl Engine {
             forward: ForwardPolicy::Disabled,
         };
         let time = Arc::<Dial>::default();
-        let runtime = Paced { inner: Context::new(host).child("simplex"), time: time.clone() };
+        let runtime = Paced { inner: context.child("simplex"), time: time.clone() };
         let [votes, certificates, resolver] = [Channel::Votes, Channel::Certificates, Channel::Resolver]
-            .map(|channel| wire::connect(rules, mesh, channel));
+            .map(|channel| wire::connect(rules, &gate, channel));
         let handle = simplex::Engine::new(runtime, config).start(votes.1, certificates.1, resolver.1);
-        Self { rules: rules.clone(), time, inlets: [votes.0, certificates.0, resolver.0], calls, handle }
+        Self {
+            rules: rules.clone(),
+            time,
+            inlets: [votes.0, certificates.0, resolver.0],
+            calls,
+            handle,
+            gate: host.spawn(keeping),
+        }
     }
 
     pub fn tick(&self) {
@@ -120,6 +134,7 @@ impl Engine {
         tokio::select! {
             biased;
             Some(call) = self.calls.recv() => Ok(call),
+            outcome = &mut self.gate => Err(outcome.map_or_else(Error::from, |()| Error::Stopped)),
             _ = &mut self.handle => Err(Error::Stopped),
         }
     }
@@ -140,7 +155,7 @@ pub(crate) struct Memory {
 
 impl Memory {
     /// Reads the engine's journal. The engine must not be running.
-    pub async fn read(host: &Host, rules: &Rules, archived: View) -> Result<Self, Error> {
+    pub async fn read(store: &Store, rules: &Rules, archived: View) -> Result<Self, Error> {
         let damaged = |error: commonware_storage::journal::Error| Error::Damaged(error.to_string());
         let config = journal::Config {
             partition: PARTITION.into(),
@@ -149,7 +164,7 @@ impl Memory {
             page_cache: page_cache(),
             write_buffer: BUFFER_BYTES,
         };
-        let runtime = Context::new(host).child("votes");
+        let runtime = Context::new(&store.host()).child("votes");
         let journal =
             journal::Journal::<_, Artifact<Scheme, Payload>>::init(runtime, config).await.map_err(damaged)?;
         let mut replay =

@@ -2,8 +2,8 @@
 //!
 //! Simplex makes a file for each view and removes an old one. On a real disk that is several flushes of
 //! files and folders, first at the leader and then at each voter, while everyone waits. Here each change is
-//! a record, and only a sync flushes. A crash keeps a prefix of the changes that has all that were synced,
-//! and the engine could have been left in that very state by a crash at an earlier moment.
+//! a record, and the engine's syncs do nothing: the [gate](super::gate) flushes, when it must. A crash keeps
+//! a prefix of the changes, which is a state that a crash at an earlier moment could have left.
 
 use crate::Error;
 use bulkhead_host::{
@@ -12,9 +12,9 @@ use bulkhead_host::{
 };
 use bulkhead_primitives::codec;
 use bytes::Bytes;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, io, sync::Arc};
-use tokio::sync::{Mutex, mpsc};
 
 const PREFIX: &str = "log-votes-";
 /// A journal of this size, some hundreds of views, is replaced by one that starts with what is left.
@@ -40,21 +40,26 @@ enum Change {
     },
 }
 
-/// The engine uses one folder, so its name is ignored.
-#[derive(Clone)]
-struct Store(Arc<Mutex<State>>);
-
-struct State {
+pub(crate) struct Store {
     host: Host,
-    files: Files,
+    folder: Folder,
     generation: u64,
     journal: Journal,
-    journal_bytes: usize,
-    failures: mpsc::UnboundedSender<DiskError>,
+}
+
+/// The engine uses only one, so its name is ignored.
+#[derive(Clone)]
+struct Folder(Arc<Mutex<Contents>>);
+
+struct Contents {
+    files: Files,
+    unflushed: Vec<Bytes>,
+    /// Of all changes since the journal's first record.
+    change_bytes: usize,
 }
 
 struct Handle {
-    store: Store,
+    folder: Folder,
     name: String,
 }
 
@@ -62,39 +67,68 @@ fn journal_name(generation: u64) -> String {
     format!("{PREFIX}{generation:020}")
 }
 
-/// `host`, with the store for its disk, and where that disk's failure is reported.
-pub(crate) async fn open(host: &Host) -> Result<(Host, mpsc::UnboundedReceiver<DiskError>), Error> {
-    let names = host.journals().await?;
-    let old: Vec<u64> = names.iter().filter_map(|name| name.strip_prefix(PREFIX)?.parse().ok()).collect();
-    let mut files = Files::new();
-    for &generation in &old {
-        for record in host.open_journal(&journal_name(generation)).await?.1 {
-            codec::decode::<Change>(&record)
-                .map_err(|_| Error::Damaged("a vote cannot be read".into()))?
-                .apply(&mut files);
-        }
-    }
-    let generation = old.last().map_or(0, |last| last + 1);
-    let journal = start_journal(host, generation, &files, &old).await?;
-    let (failures, failed) = mpsc::unbounded_channel();
-    let state = State { host: host.clone(), files, generation, journal, journal_bytes: 0, failures };
-    let disk = Arc::new(Store(Arc::new(state.into())));
-    Ok((Host::new(Backends { disk, ..host.backends().clone() }), failed))
-}
-
 async fn start_journal(
     host: &Host,
     generation: u64,
-    files: &Files,
+    files: Files,
     replaced: &[u64],
 ) -> Result<Journal, DiskError> {
     let mut journal = host.open_journal(&journal_name(generation)).await?.0;
-    journal.append(codec::encode(&Change::Start(files.clone())));
+    journal.append(codec::encode(&Change::Start(files)));
     journal.sync().await?;
     for &old in replaced {
         host.destroy_journal(&journal_name(old)).await?;
     }
     Ok(journal)
+}
+
+impl Store {
+    pub async fn open(host: &Host) -> Result<Self, Error> {
+        let names = host.journals().await?;
+        let old: Vec<u64> = names.iter().filter_map(|name| name.strip_prefix(PREFIX)?.parse().ok()).collect();
+        let mut files = Files::new();
+        for &generation in &old {
+            for record in host.open_journal(&journal_name(generation)).await?.1 {
+                let change = codec::decode::<Change>(&record);
+                change.map_err(|_| Error::Damaged("a vote cannot be read".into()))?.apply(&mut files);
+            }
+        }
+        let generation = old.last().map_or(0, |last| last + 1);
+        let journal = start_journal(host, generation, files.clone(), &old).await?;
+        let folder = Folder(Arc::new(Contents { files, unflushed: Vec::new(), change_bytes: 0 }.into()));
+        Ok(Self { host: host.clone(), folder, generation, journal })
+    }
+
+    /// Our host, with the store for its disk.
+    pub(super) fn host(&self) -> Host {
+        Host::new(Backends { disk: Arc::new(self.folder.clone()), ..self.host.backends().clone() })
+    }
+
+    pub(super) fn is_overgrown(&self) -> bool {
+        self.folder.0.lock().change_bytes >= JOURNAL_BYTES_MAX
+    }
+
+    /// Makes every change so far durable.
+    pub(super) async fn flush(&mut self) -> Result<(), DiskError> {
+        let records = std::mem::take(&mut self.folder.0.lock().unflushed);
+        if records.is_empty() {
+            return Ok(());
+        }
+        records.into_iter().for_each(|record| self.journal.append(record));
+        self.journal.sync().await
+    }
+
+    /// The same, in a new journal.
+    pub(super) async fn compact(&mut self) -> Result<(), DiskError> {
+        let files = {
+            let mut contents = self.folder.0.lock();
+            (contents.unflushed, contents.change_bytes) = (Vec::new(), 0);
+            contents.files.clone()
+        };
+        self.journal = start_journal(&self.host, self.generation + 1, files, &[self.generation]).await?;
+        self.generation += 1;
+        Ok(())
+    }
 }
 
 impl Change {
@@ -112,55 +146,32 @@ impl Change {
     }
 }
 
-impl State {
-    fn make(&mut self, change: Change) {
-        let record = codec::encode(&change);
-        self.journal_bytes += record.len();
-        self.journal.append(record);
-        change.apply(&mut self.files);
-    }
-
-    /// The engine would panic at an error, so it never hears of one: it waits here until it is dropped.
-    async fn sync(&mut self) -> io::Result<()> {
-        if let Err(error) = self.flush().await {
-            self.failures.send(error).ok();
-            std::future::pending::<()>().await;
-        }
-        Ok(())
-    }
-
-    async fn flush(&mut self) -> Result<(), DiskError> {
-        if self.journal_bytes < JOURNAL_BYTES_MAX {
-            return self.journal.sync().await;
-        }
-        self.journal =
-            start_journal(&self.host, self.generation + 1, &self.files, &[self.generation]).await?;
-        (self.generation, self.journal_bytes) = (self.generation + 1, 0);
+impl Folder {
+    fn make(&self, change: Change) -> io::Result<()> {
+        let (record, mut contents) = (codec::encode(&change), self.0.lock());
+        contents.change_bytes += record.len();
+        contents.unflushed.push(record);
+        change.apply(&mut contents.files);
         Ok(())
     }
 }
 
-impl Disk for Store {
+impl Disk for Folder {
     fn open<'a>(&'a self, _: &'a str, name: &'a str) -> Attempt<'a, (Arc<dyn File>, u64)> {
         Box::pin(async move {
-            let mut state = self.0.lock().await;
-            let length = state.files.get(name).map_or(0, Vec::len);
-            state.make(Change::Resize { name: name.into(), length });
-            Ok((Arc::new(Handle { store: self.clone(), name: name.into() }) as Arc<dyn File>, length as u64))
+            let length = self.0.lock().files.get(name).map_or(0, Vec::len);
+            self.make(Change::Resize { name: name.into(), length })?;
+            Ok((Arc::new(Handle { folder: self.clone(), name: name.into() }) as Arc<dyn File>, length as u64))
         })
     }
 
     fn remove<'a>(&'a self, _: &'a str, name: Option<&'a str>) -> Attempt<'a, ()> {
-        Box::pin(async move {
-            let change =
-                name.map_or(Change::Start(Files::new()), |name| Change::Remove { name: name.into() });
-            self.0.lock().await.make(change);
-            Ok(())
-        })
+        let change = name.map_or(Change::Start(Files::new()), |name| Change::Remove { name: name.into() });
+        Box::pin(async { self.make(change) })
     }
 
     fn list<'a>(&'a self, _: &'a str) -> Attempt<'a, Vec<String>> {
-        Box::pin(async { Ok(self.0.lock().await.files.keys().cloned().collect()) })
+        Box::pin(async { Ok(self.0.lock().files.keys().cloned().collect()) })
     }
 
     fn folders(&self) -> Attempt<'_, Vec<String>> {
@@ -171,34 +182,25 @@ impl Disk for Store {
 impl File for Handle {
     fn read(&self, offset: u64, length: usize) -> Attempt<'_, Vec<u8>> {
         Box::pin(async move {
-            let state = self.store.0.lock().await;
+            let contents = self.folder.0.lock();
             let bytes =
-                state.files.get(&self.name).and_then(|file| file.get(offset as usize..)?.get(..length));
+                contents.files.get(&self.name).and_then(|file| file.get(offset as usize..)?.get(..length));
             Ok(bytes.ok_or(io::ErrorKind::UnexpectedEof)?.to_vec())
         })
     }
 
-    fn write(&self, offset: u64, bytes: Bytes, then_sync: bool) -> Attempt<'_, ()> {
-        Box::pin(async move {
-            let mut state = self.store.0.lock().await;
-            state.make(Change::Write { name: self.name.clone(), offset: offset as usize, bytes });
-            if then_sync { state.sync().await } else { Ok(()) }
-        })
+    fn write(&self, offset: u64, bytes: Bytes, _then_sync: bool) -> Attempt<'_, ()> {
+        let change = Change::Write { name: self.name.clone(), offset: offset as usize, bytes };
+        Box::pin(async { self.folder.make(change) })
     }
 
     fn resize(&self, length: u64) -> Attempt<'_, ()> {
-        Box::pin(async move {
-            self.store
-                .0
-                .lock()
-                .await
-                .make(Change::Resize { name: self.name.clone(), length: length as usize });
-            Ok(())
-        })
+        let change = Change::Resize { name: self.name.clone(), length: length as usize };
+        Box::pin(async { self.folder.make(change) })
     }
 
     fn sync(&self) -> Attempt<'_, ()> {
-        Box::pin(async { self.store.0.lock().await.sync().await })
+        Box::pin(async { Ok(()) })
     }
 }
 
@@ -208,23 +210,28 @@ mod tests {
     use bulkhead_simulator::Simulation;
 
     #[test]
-    fn what_was_synced_survives_crashes_and_the_journal_stays_small() {
+    fn what_was_flushed_survives_a_crash_and_compacting_frees_the_rest() {
         Simulation::new(0).run(async |world| {
-            let (machine, page) = (world.machine("a"), |turn: u8| vec![turn; 100_000]);
-            for boot in 0..3 {
-                let disk = open(&machine.boot()).await.unwrap().0.backends().disk.clone();
-                let (file, length) = disk.open("", "view").await.unwrap();
-                assert_eq!(
-                    file.read(0, length as usize).await.unwrap(),
-                    if boot == 0 { vec![] } else { page(59) }
-                );
-                for turn in 0..61 {
-                    file.write(0, page(turn).into(), turn < 60).await.unwrap();
-                }
-                let bytes: usize =
-                    machine.image().folders.values().flat_map(|files| files.values()).map(Vec::len).sum();
-                assert!(bytes < JOURNAL_BYTES_MAX);
+            let machine = world.machine("a");
+            let mut store = Store::open(&machine.boot()).await.unwrap();
+            let (file, _) = store.host().backends().disk.open("", "view").await.unwrap();
+            while !store.is_overgrown() {
+                file.write(0, vec![1; 100_000].into(), true).await.unwrap();
+                store.flush().await.unwrap();
             }
+            file.resize(2).await.unwrap();
+            store.compact().await.unwrap();
+            file.write(2, vec![2].into(), true).await.unwrap();
+            store.flush().await.unwrap();
+            file.write(0, vec![3].into(), true).await.unwrap();
+
+            let store = Store::open(&machine.boot()).await.unwrap();
+            assert_eq!(store.folder.0.lock().files["view"], [1, 1, 2]);
+            let image = machine.image();
+            assert!(
+                image.folders.values().flat_map(|files| files.values()).map(Vec::len).sum::<usize>()
+                    < 100_000
+            );
         });
     }
 }

@@ -1,8 +1,10 @@
 //! The engine's three channels, carried by our mesh.
 
-use super::Rules;
+use super::{
+    Rules,
+    gate::{Gate, Output},
+};
 use crate::{Channel, Message};
-use bulkhead_host::Mesh;
 use bulkhead_primitives::{OperatorId, codec};
 use bytes::Bytes;
 use commonware_actor::{Feedback, Unreliable};
@@ -32,7 +34,7 @@ pub(super) struct Inbound(mpsc::UnboundedReceiver<Arrival>);
 #[derive(Clone)]
 pub(super) struct Outbound {
     rules: Rules,
-    mesh: Mesh,
+    gate: Gate,
     channel: Channel,
 }
 
@@ -41,10 +43,10 @@ pub(super) struct Addressed<'a> {
     recipients: Vec<PublicKey>,
 }
 
-pub(super) fn connect(rules: &Rules, mesh: &Mesh, channel: Channel) -> (Inlet, (Outbound, Inbound)) {
+pub(super) fn connect(rules: &Rules, gate: &Gate, channel: Channel) -> (Inlet, (Outbound, Inbound)) {
     let (queue, arrivals) = mpsc::unbounded_channel();
     let room = rules.keys().iter().map(|_| Arc::new(Semaphore::new(WAITING_PER_PEER_MAX.get()))).collect();
-    let outbound = Outbound { rules: rules.clone(), mesh: mesh.clone(), channel };
+    let outbound = Outbound { rules: rules.clone(), gate: gate.clone(), channel };
     (Inlet { rules: rules.clone(), queue, room }, (outbound, Inbound(arrivals)))
 }
 
@@ -94,11 +96,15 @@ impl CheckedSender for Addressed<'_> {
     }
 
     fn send(self, message: impl Into<IoBufs> + Send, _priority: bool) -> Unreliable<Feedback> {
-        let Outbound { rules, mesh, channel } = self.outbound;
+        let Outbound { rules, gate, channel } = self.outbound;
         let frame = codec::encode(&Message::Engine(*channel, message.into().coalesce().into()));
-        for operator in self.recipients.iter().filter_map(|key| rules.operator(key)) {
-            mesh.send(operator, frame.clone());
+        if *channel == Channel::Votes {
+            gate.note_vote();
         }
+        gate.pass(Output::Frame(
+            self.recipients.iter().filter_map(|key| rules.operator(key)).collect(),
+            frame,
+        ));
         Unreliable::new(Feedback::Ok)
     }
 }

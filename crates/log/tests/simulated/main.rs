@@ -122,6 +122,19 @@ fn peers_show_an_old_disk_the_votes_that_it_forgot_and_a_current_one_none() {
 }
 
 #[test]
+fn no_vote_is_heard_before_it_is_on_the_disk() {
+    simulate(24, async |cluster| {
+        let victim = cluster.world.rng().random_range(0..SIZE);
+        cluster.machine(victim).set_flush_time_max(millis(10));
+        cluster.submit(0, "entry");
+        cluster.world.sleep(millis(cluster.world.rng().random_range(2..15))).await;
+        cluster.boot(victim, Start::Following);
+        cluster.world.sleep(millis(3000)).await;
+        assert!(!cluster.status(victim).forgot_votes);
+    });
+}
+
+#[test]
 fn a_power_cut_everywhere_at_any_moment_loses_nothing_that_was_delivered() {
     simulate(2, async |cluster| {
         for moment in 0..20 {
