@@ -5,7 +5,11 @@ mod common;
 mod examples;
 
 use bulkhead_compiler::{Options, compile};
+use bulkhead_engine::{Engine, rehearse};
 use bulkhead_language::Source;
+use bulkhead_primitives::Window;
+use bulkhead_workload::Tidewater;
+use std::sync::Arc;
 
 /// Whoever changes an example has to read what it now releases, and accept that with `INSTA_UPDATE=always`.
 #[test]
@@ -48,4 +52,22 @@ fn the_page_fetches_nothing_and_escapes_the_source() {
             && page.contains("<mark class=\"local\" title=")
             && page.contains("quotes.price: local")
     );
+}
+
+#[test]
+fn the_estimate_of_cost_is_within_a_factor_of_two() {
+    let rules = examples::all().into_iter().filter(|(name, _)| ["lane", "capacity", "market", "tender"].contains(&&**name));
+    for (name, text) in rules {
+        let engine = Engine::new(Arc::new(compile(&text, Options::default()).expect(&name)));
+        let interface = engine.program().interface();
+        let traffic = Tidewater { auctions: 100, ..Tidewater::default() };
+        let workload = traffic.generate(interface).expect(&name);
+        let batch = engine.batch_of(&workload, Window::first(0)).expect(&name);
+        let estimate = engine.estimate(0, 100, &batch.inputs.iter().map(|bids| bids.senders.len()).collect::<Vec<_>>());
+        let spent = &rehearse(&engine, &workload).expect(&name).joints[0];
+        let sent_bytes = (3 * spent.ands + spent.opened_bits) * (interface.committee.size() as u64 - 1) / 8;
+        let figures = [(estimate.and_gates, spent.ands), (estimate.exchanges, spent.exchanges), (estimate.sent_bytes, sent_bytes)];
+        println!("{name}: estimated and counted ANDs, exchanges and bytes: {figures:?}");
+        assert!(figures.iter().all(|&(guess, count)| guess <= 2 * count && count <= 2 * guess), "{name}: {figures:?}");
+    }
 }
