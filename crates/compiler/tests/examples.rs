@@ -56,18 +56,28 @@ fn the_page_fetches_nothing_and_escapes_the_source() {
 
 #[test]
 fn the_estimate_of_cost_is_within_a_factor_of_two() {
-    let rules = examples::all().into_iter().filter(|(name, _)| ["lane", "capacity", "market", "tender"].contains(&&**name));
+    let rules = examples::all()
+        .into_iter()
+        .filter(|(name, _)| ["lane", "capacity", "market", "tender"].contains(&&**name));
     for (name, text) in rules {
         let engine = Engine::new(Arc::new(compile(&text, Options::default()).expect(&name)));
         let interface = engine.program().interface();
         let traffic = Tidewater { auctions: 100, ..Tidewater::default() };
         let workload = traffic.generate(interface).expect(&name);
         let batch = engine.batch_of(&workload, Window::first(0)).expect(&name);
-        let estimate = engine.estimate(0, 100, &batch.inputs.iter().map(|bids| bids.senders.len()).collect::<Vec<_>>());
+        let estimate =
+            engine.estimate(0, 100, &batch.inputs.iter().map(|bids| bids.senders.len()).collect::<Vec<_>>());
         let spent = &rehearse(&engine, &workload).expect(&name).joints[0];
         let sent_bytes = (3 * spent.ands + spent.opened_bits) * (interface.committee.size() as u64 - 1) / 8;
-        let figures = [(estimate.and_gates, spent.ands), (estimate.exchanges, spent.exchanges), (estimate.sent_bytes, sent_bytes)];
+        let figures = [
+            (estimate.and_gates, spent.ands),
+            (estimate.exchanges, spent.exchanges),
+            (estimate.sent_bytes, sent_bytes),
+        ];
         println!("{name}: estimated and counted ANDs, exchanges and bytes: {figures:?}");
-        assert!(figures.iter().all(|&(guess, count)| guess <= 2 * count && count <= 2 * guess), "{name}: {figures:?}");
+        assert!(
+            figures.iter().all(|&(guess, count)| guess <= 2 * count && count <= 2 * guess),
+            "{name}: {figures:?}"
+        );
     }
 }

@@ -56,3 +56,13 @@ fn a_sort_of_thousands_of_fields_by_thousands_of_keys_is_refused() {
         output first to all {trust: nobody} = bids.sort_by(|bid| bid.value).map(|bid| bid.value);";
     assert_eq!(outcome(0, body), Err("too-large".into()));
 }
+
+#[test]
+fn a_long_computation_is_not_copied_to_every_recipient() {
+    let body = "input bid: u32? from P0 {read: P0, trust: P0};
+        let mut x = endorse bid.or(0) to {trust: all};
+        for _ in indices(50) { for _ in indices(50) { x = x * x + 3; } }";
+    let outputs = joined(60, "", |output| format!("output t{output} to P0 = x + {output};"));
+    let source = format!("committee 7 tolerating 2; party P0; program big() {{ {body} {outputs} }}");
+    assert!(compile(&source, Options::default()).expect("it is safe").program.variables.len() < 10_000);
+}

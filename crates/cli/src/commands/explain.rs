@@ -1,6 +1,6 @@
 use crate::rule::{RuleFile, Selection, split};
 use anyhow::{Context, Result};
-use bulkhead_compiler::{Compiled, explain::Cost};
+use bulkhead_compiler::{Compiled, Mechanism, explain::Cost};
 use bulkhead_engine::Engine;
 use std::{fs, path::PathBuf, sync::Arc};
 
@@ -29,7 +29,15 @@ pub fn run(Arguments { file, json, html, auctions, bids, selection }: Arguments)
     let rule = RuleFile::read(&file)?;
     let split = split(rule.source(), selection.options())?;
     let mut explanation = split.explain(rule.source());
-    explanation.cost = Some(estimate(split.project(), auctions as usize, bids as usize));
+    let cost = estimate(split.project(), auctions as usize, bids as usize);
+    // Shares cannot come out without an exchange, so none means that the dry run gave up.
+    let failed = cost.depth == 0 && auctions > 0 && explanation.mechanisms.contains(&Mechanism::Shared);
+    if failed {
+        eprintln!(
+            "warning: this program is too large to run on {bids} bids, so there is no estimate of its cost"
+        );
+    }
+    explanation.cost = (!failed).then_some(cost);
     match html {
         Some(Some(page)) => fs::write(&page, explanation.html(&rule.text))
             .with_context(|| format!("cannot write {}", page.display())),

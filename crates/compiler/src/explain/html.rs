@@ -10,7 +10,7 @@ impl Explanation {
     pub fn html(&self, source: &str) -> String {
         let name = escape(&self.program);
         let legend = self.mechanisms.iter().map(|it| [chip(Some(*it)), escape(&it.describe(self.committee))]);
-        let releases = self.releases.iter().map(|it| [line_link(it.line), prose(&it.to), prose(&it.text)]);
+        let releases = self.releases.iter().map(|it| [line_link(it.line), escape(&it.to), prose(&it.text)]);
         let variables =
             self.distinct_variables().map(|Variable { name, line, ty, label, mechanism, .. }| {
                 [line_link(*line), code(name), code(ty), chip(*mechanism), code(label)]

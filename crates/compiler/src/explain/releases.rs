@@ -216,6 +216,8 @@ impl Reporter<'_> {
                 format!("{only_if}the auction aborts, and everyone learns that it blames `{what}`.")
             }
         };
+        let (to, depends_on) =
+            (to.replace('`', ""), depends_on.iter().map(|name| name.replace('`', "")).collect());
         Release { kind, line, what, to, conditional, depends_on, text: capitalised(text) }
     }
 
@@ -274,7 +276,7 @@ impl Reporter<'_> {
             let paths: BTreeSet<&str> = paths.collect();
             let roots: BTreeSet<&str> =
                 paths.iter().filter_map(|path| path.split(['.', '[', '?']).next()).collect();
-            Vec::from_iter(if paths.len() == 1 { paths } else { roots }).join("` and `")
+            Vec::from_iter(if paths.len() == 1 { paths } else { roots }).join(", ")
         };
         Some(names(&gathered.results)).filter(|name| !name.is_empty())
     }

@@ -13,7 +13,7 @@ use crate::{
     rewrite,
 };
 use bulkhead_language::{
-    Diagnostic,
+    Diagnostic, Span,
     ir::{Block, Clause, Op, Statement, Var},
 };
 use std::collections::{BTreeMap, BTreeSet};
@@ -35,6 +35,13 @@ pub fn split(draft: &mut Draft, labels: &mut Labels) -> Result<Vec<Block>, Vec<D
         let own: Vec<Var> =
             sent.iter().copied().filter(|var| survey.piece(*var).input == Some(input)).collect();
         programs.push(survey.program(draft, input, &own));
+        if draft.is_full() {
+            return Err(vec![Diagnostic::new(
+                "too-large",
+                Span::default(),
+                "the bidders' programs are too large",
+            )]);
+        }
         own.iter().for_each(|&var| rewiring.send(draft, &survey, input, var, &carriers[&var]));
     }
     rewiring.apply(draft, &survey);

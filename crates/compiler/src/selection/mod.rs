@@ -28,6 +28,9 @@ use bulkhead_language::{
 use sizes::Sizes;
 use std::collections::{BTreeMap, BTreeSet};
 
+/// Each bidder's program is a copy, so there could be many times as many variables as the source has.
+const MAX_VARIABLES: usize = 400_000;
+
 /// What became of the source's variables.
 #[derive(Debug, Default)]
 pub struct Fates {
@@ -74,6 +77,10 @@ pub fn select(
 impl Draft {
     fn simplify(&mut self) {
         rewrite::simplify(&mut self.program, &mut self.fates.aliases);
+    }
+
+    fn is_full(&self) -> bool {
+        self.demands.len() > MAX_VARIABLES
     }
 
     fn demand(&self, var: Var) -> &Demand {

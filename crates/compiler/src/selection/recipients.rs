@@ -17,6 +17,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// A bit of a private output is padded, opened, and stored in the result.
 const DELIVERED_BIT: Cost = 3;
+/// An output that leaves more than this to choose from is left to the committee.
+const MAX_CANDIDATES: usize = 4_096;
 
 /// All the statements that hand over one output.
 struct Delivery {
@@ -41,7 +43,9 @@ pub fn split(draft: &mut Draft, labels: &mut Labels) -> Vec<Recipient> {
     let mut replaced = BTreeMap::new();
     let mut recipients = Vec::new();
     for (output, Delivery { audience, values, columns }) in deliveries(draft, labels) {
-        let plan = values.and_then(|values| Some((pure.cut(draft, &sizes, &audience, &values)?, values)));
+        let plan = values
+            .filter(|_| !draft.is_full())
+            .and_then(|values| Some((pure.cut(draft, &sizes, &audience, &values)?, values)));
         let program = match plan {
             Some(((sent, statements), values)) => {
                 statements
@@ -114,6 +118,8 @@ impl<'a> Pure<'a> {
         while let Some(var) = wanted.pop() {
             if self.known.contains(&var) || !seen.insert(var) {
                 continue;
+            } else if seen.len() > MAX_CANDIDATES {
+                return None;
             }
             let sending = Some(sizes.bits(&draft.program, var) * DELIVERED_BIT);
             let place = self.place_of.get(&var).filter(|&&place| {
