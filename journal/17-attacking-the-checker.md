@@ -40,7 +40,7 @@ We broke the checker in eight ways, and ran the refusals and the second property
 | an optional party carries its condition | **missed** | missed |
 
 We had a case for the last, and it was refused for another reason. It has a second case now, which catches it.
-So 100 random programs are good at flows and poor at names, and the 86 written cases are no luxury. The seventh row
+So 100 random programs are good at flows and poor at names, and the written cases are no luxury. The seventh row
 they cannot catch at all: the oracle takes whatever a `declassify` yields as released.
 
 ## The validator

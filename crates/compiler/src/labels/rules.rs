@@ -132,6 +132,9 @@ impl Rules<'_> {
         if let Some(clause) = &label.read {
             let readers = self.labels.clause(self.program, clause, Half::Read);
             self.no_leak(value, &readers, "this label lets them read it");
+            if !self.labels.least.corrupters.implies(&readers) {
+                self.too_strong(clause);
+            }
         }
         if let Some(clause) = &label.trust {
             self.harden(value, clause);
@@ -339,8 +342,10 @@ impl Rules<'_> {
         let enough = self.program.interface.committee.witnesses();
         self.refuse(
             Diagnostic::new("no-mechanism", clause.span, "no mechanism is strong enough for this label")
-                .here(format!("the committee computes this, so {enough} operators could alter it"))
-                .help("`despite` can protect an input as its sender sent it; write it there"),
+                .here(format!("the committee computes this, so {enough} operators could read or alter it"))
+                .help(
+                    "`despite` can only protect an input from being altered; write it in the input's `trust`",
+                ),
         );
     }
 
