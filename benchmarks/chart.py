@@ -1,0 +1,60 @@
+"""Draws the README's chart: medians as dots on a logarithmic axis, with a line from the best run to the worst."""
+import math
+import statistics
+
+OURS, OTHERS = "#0b6bcb", "#8b949e"
+WAITS = [
+    ("Bulkhead, all healthy", "bulkhead", "healthy"),
+    ("Bulkhead, two operators dead", "bulkhead", "dead"),
+    ("Bulkhead, two slow", "bulkhead", "slow"),
+    ("Bulkhead, two lying", "bulkhead", "lying"),
+    ("its first working version, two dead", "baseline", "dead"),
+    ("Bulkhead, 5x the bids, cold, two dead", "bulkhead", "5x-bids-dead"),
+    ("Bulkhead, 60 ms apart, two dead", "bulkhead", "60ms-dead"),
+    ("everything secret-shared (--naive)", "bulkhead", "naive"),
+    ("MP-SPDZ, all healthy, whole run", "mp-spdz", "flat-out"),
+]
+COSTS = [
+    ("the central program, no secrecy", "bulkhead", "clear"),
+    ("Bulkhead", "bulkhead", "flat-out"),
+    ("its first working version", "baseline", "flat-out"),
+    ("everything secret-shared (--naive)", "bulkhead", "naive"),
+    ("MP-SPDZ", "mp-spdz", "flat-out"),
+]
+WIDTH, LEFT, RIGHT, ROW = 780, 270, 710, 22
+
+
+def text(x, y, words, extra=""):
+    return f'<text x="{x:.0f}" y="{y}" {extra}>{words}</text>'
+
+
+def panel(top, title, rows, runs, figure, unit):
+    """Returns the panel's shapes, and where it ends."""
+    rows = [(label, [value / unit for value in runs[system, case][figure]]) for label, system, case in rows if (system, case) in runs]
+    if not rows:
+        return [], top
+    low = math.floor(math.log10(min(min(values) for _, values in rows)))
+    high = math.floor(math.log10(max(max(values) for _, values in rows))) + 1
+    bottom = top + ROW * (len(rows) + 1)
+
+    def x(value):
+        return LEFT + (RIGHT - LEFT) * (math.log10(value) - low) / (high - low)
+
+    shapes = [text(12, top, title, 'font-weight="bold"')]
+    for tick in (10.0**power for power in range(low, high + 1)):
+        shapes.append(f'<path d="M{x(tick):.0f} {top + 8}V{bottom - 12}" stroke="#e1e4e8"/>')
+        shapes.append(text(x(tick), bottom + 2, f"{tick:g} s", 'text-anchor="middle" fill="#57606a"'))
+    for place, (label, values) in enumerate(rows, 1):
+        y, median, colour = top + ROW * place, statistics.median(values), OURS if label.startswith("Bulkhead") else OTHERS
+        shapes.append(text(LEFT - 14, y + 4, label, 'text-anchor="end"'))
+        shapes.append(f'<path d="M{x(min(values)):.1f} {y}H{x(max(values)):.1f}" stroke="{colour}" stroke-width="3"/>')
+        shapes.append(f'<circle cx="{x(median):.1f}" cy="{y}" r="5" fill="{colour}"/>')
+        shapes.append(text(x(max(values)) + 10, y + 4, f"{median:.3g} s"))
+    return shapes, bottom + 2 * ROW
+
+
+def draw(runs):
+    waits, top = panel(24, "From the close to a verified result (p99): 2,000 auctions, 400,000 bids", WAITS, runs, "result_ms", 1000)
+    costs, top = panel(top, "Processor time for that round, all seven operators together", COSTS, runs, "cpu_s", 1)
+    head = f'<svg xmlns="http://www.w3.org/2000/svg" width="{WIDTH}" height="{top - ROW}" font-family="sans-serif" font-size="13">'
+    return "\n".join([head, '<rect width="100%" height="100%" fill="white"/>', *waits, *costs, "</svg>\n"])
