@@ -2,9 +2,6 @@
 
 use bulkhead_lab::simulate::{Size, simulate};
 
-/// The tests of this file take these between them, so that they run side by side.
-const FIXED_SEEDS: std::ops::Range<u64> = 0..24;
-
 fn passes(seeds: impl IntoIterator<Item = u64>) {
     for seed in seeds {
         if let Err(error) = simulate(seed, Size::Small) {
@@ -14,13 +11,23 @@ fn passes(seeds: impl IntoIterator<Item = u64>) {
 }
 
 #[test]
-fn even_seeds_keep_every_promise() {
-    passes(FIXED_SEEDS.step_by(2));
+fn the_first_seeds_keep_every_promise() {
+    passes(0..12);
 }
 
 #[test]
-fn odd_seeds_keep_every_promise() {
-    passes(FIXED_SEEDS.skip(1).step_by(2));
+fn the_next_seeds_keep_every_promise() {
+    passes(12..24);
+}
+
+#[test]
+fn seeds_with_more_programs_and_faults_keep_every_promise() {
+    passes(1_000..1_008);
+}
+
+#[test]
+fn so_does_one_with_all_640_bidders() {
+    simulate(1, Size::AllBidders).unwrap();
 }
 
 /// A bidder waited for ever to learn the epoch of a round that the operators had forgotten, or the driver of a
@@ -38,6 +45,6 @@ fn a_shard_that_was_never_served_needs_no_rebuilding() {
 
 #[test]
 fn a_seed_replays_exactly() {
-    let run = || simulate(FIXED_SEEDS.end, Size::Small).unwrap();
+    let run = || simulate(24, Size::Small).unwrap();
     assert_eq!(run(), run());
 }

@@ -74,10 +74,10 @@ impl Bidder {
 
     async fn start(&self, host: &Host, cluster: Cluster, history: &History) -> Result<Client, Error> {
         let Exchange { program, engine, keys, .. } = &*self.exchange;
-        let history = history.clone();
+        let (history, committee) = (history.clone(), self.exchange.workload.interface.committee);
         let config = Config {
             engine: Some(engine.clone()),
-            observer: Some(Arc::new(move |_, event| history.observe(event))),
+            observer: Some(Arc::new(move |_, event| history.observe(event, committee))),
             ..Config::new(cluster, program.name.clone(), keys[&self.party].clone())
         };
         loop {

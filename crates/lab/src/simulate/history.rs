@@ -1,10 +1,13 @@
 //! What the bidders sent and got back, and any promise that was seen to break on the way.
 
 use bulkhead_client::{Event, Fate, Filled, Published};
-use bulkhead_primitives::{Party, Window};
+use bulkhead_primitives::{Committee, OperatorId, Party, Window};
 use bulkhead_protocol::sheet::SheetId;
 use parking_lot::{Mutex, MutexGuard};
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 use tokio::sync::Notify;
 
 /// Clones share everything. It outlives every crash.
@@ -14,6 +17,8 @@ pub struct History(Arc<(Mutex<Facts>, Notify)>);
 #[derive(Default)]
 pub struct Facts {
     pub sheets: BTreeMap<SheetId, Arc<Filled>>,
+    /// Whose receipts each sheet's bidder has verified.
+    signers: BTreeMap<SheetId, BTreeSet<OperatorId>>,
     pub fates: BTreeMap<SheetId, Fate>,
     /// Each bidder's verified and decrypted view of each window.
     pub results: BTreeMap<(Window, Party), Published>,
@@ -38,10 +43,15 @@ impl History {
         self.facts().broken.clone().unwrap_or_default()
     }
 
-    pub fn observe(&self, event: Event) {
+    pub fn observe(&self, event: Event, committee: Committee) {
         match event {
             Event::Sent(sheet) => self.sent(sheet),
-            Event::Settled { sheet, fate } => self.settled(sheet.id, fate),
+            Event::Settled { sheet, fate } => self.settled(sheet.id, fate, committee),
+            Event::Receipt { receipt, valid: Some(true), .. } => {
+                for (_, sheet) in &receipt.sheets {
+                    self.facts().signers.entry(*sheet).or_default().insert(receipt.promise.signer);
+                }
+            }
             _ => {}
         }
     }
@@ -50,9 +60,14 @@ impl History {
         self.facts().sheets.entry(sheet.id).or_insert(sheet);
     }
 
-    fn settled(&self, sheet: SheetId, fate: Fate) {
+    fn settled(&self, sheet: SheetId, fate: Fate, committee: Committee) {
         if fate == Fate::Forgotten {
             return tracing::info!(path = "sheet-fate-forgotten");
+        }
+        // One receipt too few loses a bid only in the rarest of runs, so we count.
+        let receipts = self.facts().signers.get(&sheet).map_or(0, BTreeSet::len);
+        if fate == Fate::Saved && receipts + committee.faults() < committee.size() {
+            self.accuse(format!("sheet {sheet} was taken as saved on {receipts} receipts"));
         }
         let earlier = self.facts().fates.insert(sheet, fate);
         if earlier.is_some_and(|earlier| (earlier == Fate::Saved) != (fate == Fate::Saved)) {

@@ -1,0 +1,51 @@
+//! `bulkhead-lab run`, on real processes.
+
+use bulkhead_workload::{Line, Tidewater, compare, evaluate};
+use serde_json::{Value as Json, json};
+use std::{fs, process::Command};
+
+const LANE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/lane.bh");
+
+fn lab() -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_bulkhead-lab"));
+    command.args(["run", LANE]);
+    command
+}
+
+/// Gives the report of a run whose results are right and whose nodes died only when they were killed.
+fn clears_rightly(options: &str) -> anyhow::Result<Json> {
+    let program = bulkhead_language::lower(&fs::read_to_string(LANE)?).expect("the example compiles");
+    let traffic =
+        Tidewater { rounds: 2, auctions: 12, bids: 8, carriers: 4, shippers: 3, ..Tidewater::default() };
+    let (workload, folder) = (traffic.generate(&program.interface)?, tempfile::tempdir()?);
+    let (bids, out) = (folder.path().join("bids"), folder.path().join("out"));
+    workload.write(&bids)?;
+
+    let run = lab().arg(bids).arg("--out").arg(&out).args(options.split(' ')).output()?;
+    assert!(run.status.success(), "{}", String::from_utf8_lossy(&run.stderr));
+    let results = fs::read_to_string(out.join("results.jsonl"))?;
+    let lines: Vec<Line> = results.lines().map(serde_json::from_str).collect::<Result<_, _>>()?;
+    assert_eq!(compare(&evaluate(&program, &workload, 0), &lines), []);
+    let report: Json = serde_json::from_slice(&fs::read(out.join("report.json"))?)?;
+    assert_eq!(report["crashed"], json!([]));
+    Ok(report)
+}
+
+#[test]
+fn with_one_operator_cut_off_a_liar_is_named() {
+    assert_eq!(clears_rightly("--fault isolate:1 --fault lie:2").unwrap()["named"], json!(["operator-2"]));
+}
+
+#[test]
+fn operators_come_back_from_lost_disks_over_a_slow_network() {
+    let options = "--workers 2 --rtt-ms 2 --mbit 500 --fault wipe:3.1@0+0.2 --fault rollback:leader@0+0.2";
+    assert_eq!(clears_rightly(options).unwrap()["named"], json!([]));
+}
+
+#[test]
+fn a_fault_that_cannot_be_had_is_bad_usage() {
+    for fault in ["maim:1", "kill:1@-1"] {
+        let run = lab().args(["bids", "--out", "out", "--fault", fault]).output().unwrap();
+        assert_eq!(run.status.code(), Some(2), "{fault}");
+    }
+}
