@@ -96,8 +96,8 @@ pub enum Reply {
     },
     Results(Box<Excerpt>),
     Record(Piece),
-    /// In place of results that weigh over [`LARGE_EXCERPT_BYTES`], which are better fetched from one operator
-    /// than from seven: which of the window's `listed` auctions they are for, rising.
+    /// In place of results that others are sending, or that weigh over [`LARGE_EXCERPT_BYTES`] and are better
+    /// fetched from one operator than from seven: which of the window's `listed` auctions they are for, rising.
     Contents {
         shard: Shard,
         listed: u32,

@@ -19,6 +19,12 @@ pub struct Arguments {
     /// Which of the file's workers this is, from 0.
     #[arg(long, value_name = "N", default_value_t = 0)]
     pub index: usize,
+    /// Threads for links, receipts and seals. By default, one for every 8 cores, from 2 to 8.
+    #[arg(long, value_name = "N", env = "BULKHEAD_LIGHT_THREADS")]
+    pub light_threads: Option<usize>,
+    /// Threads for computing on shares. By default, one for each core.
+    #[arg(long, value_name = "N", env = "BULKHEAD_HEAVY_THREADS")]
+    pub heavy_threads: Option<usize>,
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
@@ -27,11 +33,16 @@ pub fn run(arguments: Arguments) -> Result<()> {
 
 /// The same, on a host that `wrap` makes of the real one.
 pub fn run_on(arguments: Arguments, wrap: impl FnOnce(Host, &SecretKey, &Operator) -> Host) -> Result<()> {
-    let Arguments { config: path, index } = arguments;
+    let Arguments { config: path, index, light_threads, heavy_threads } = arguments;
     let (operator, key) = node::read_operator(&path)?;
     let config =
         Config::new(&operator, index).with_context(|| format!("{} has no worker {index}", path.display()))?;
-    let (process, runtime) = (&operator.workers[index], Runtime::new(Threads::default())?);
+    let cores = Threads::default().heavy;
+    let threads = Threads {
+        light: light_threads.unwrap_or((cores / 8).clamp(2, 8)),
+        heavy: heavy_threads.unwrap_or(cores),
+    };
+    let (process, runtime) = (&operator.workers[index], Runtime::new(threads)?);
     let host = wrap(runtime.host(&process.folder), &key, &operator);
     supervisor::attend(&host);
     let (publish, health) = watch::channel(Health::default());

@@ -159,7 +159,7 @@ impl<'a> Download<'a> {
         let check = move || {
             let record: Record = codec::decode(&pieces.into_values().collect::<Vec<_>>().concat()).ok()?;
             record.verify(&post.worker.view().ledger, &mut post.worker.host.rng()).ok()?;
-            (record.shard() == shard).then(|| (Announcement::of(&record, &post.program), record))
+            (record.shard() == shard).then(|| (Announcement::of(&record, &post), record))
         };
         let (announcement, record) = self.post.worker.host.compute(check).await?;
         tracing::info!(path = "record-adopted", %shard, "took a shard's record from a peer");

@@ -5,15 +5,15 @@
 //! A record counts as stored once the window's intake journal is gone, which a crash cannot leave half done.
 
 use super::{
+    Post,
     librarian::{self, Counter, Query, Queues},
     results::{Audience, Results},
 };
 use crate::{Error, gateway::Account, latest::Latest};
 use bulkhead_host::Host;
-use bulkhead_primitives::{DeploymentId, Party, Shard, Window, codec};
+use bulkhead_primitives::{Committee, DeploymentId, OperatorId, Party, Shard, Window, codec};
 use bulkhead_protocol::{
-    bidder::Interest,
-    motion::Program,
+    bidder::{Interest, LARGE_EXCERPT_BYTES},
     record::{PIECE_BYTES, Record},
     results::Publication,
 };
@@ -25,6 +25,8 @@ use tokio::sync::oneshot;
 
 /// How many windows' results stay in memory.
 const RECENT_WINDOWS: usize = 3;
+/// Every operator sends an excerpt of this size.
+const SMALL_EXCERPT_BYTES: usize = 1 << 10;
 /// How many tasks share the telling of watchers.
 const HANDS_MAX: usize = 8;
 /// How many different interests one party may have waiting on one window, and how long a list in each.
@@ -51,21 +53,41 @@ fn recorded_shard(journal: &str) -> Option<Shard> {
 
 /// All that it takes to answer a watcher.
 pub struct Announcement {
-    pub publication: Publication,
     pub results: Arc<Results>,
-    pub audience: Audience,
+    publication: Publication,
+    audience: Audience,
+    me: OperatorId,
+    committee: Committee,
 }
 
 impl Announcement {
-    pub fn of(record: &Record, program: &Program) -> Self {
-        let results = Arc::new(Results::new(record.results.clone(), record.carry.clone()));
-        let audience =
-            Audience::of_bidders(record.sheets.iter(), program.shards).with(&results, &program.form);
-        Self { publication: record.publication.clone(), results, audience }
+    pub fn new(post: &Post, publication: Publication, results: Arc<Results>, audience: Audience) -> Self {
+        Self { results, publication, audience, me: post.worker.me, committee: post.worker.roster.committee() }
     }
 
+    pub fn of(record: &Record, post: &Post) -> Self {
+        let results = Arc::new(Results::new(record.results.clone(), record.carry.clone()));
+        let bidders = Audience::of_bidders(record.sheets.iter(), post.program.shards);
+        let audience = bidders.with(&results, &post.program.form);
+        Self::new(post, record.publication.clone(), results, audience)
+    }
+
+    /// A bidder needs one copy of its excerpt, and has to decode all that it gets. So only t + 1 operators send
+    /// a long one unasked, which is enough for one of them to be honest. The rest just say what is in it.
     pub fn tell(&self, account: &Account, also: &Interest, whole: bool) {
-        account.tell(&self.results.answer(&self.publication, &self.audience, account.party, also, whole));
+        let turn = (self.me.index() + account.party.number as usize) % self.committee.size();
+        let limit_bytes = match (whole, turn < self.committee.witnesses()) {
+            (true, _) => usize::MAX,
+            (false, true) => LARGE_EXCERPT_BYTES,
+            (false, false) => SMALL_EXCERPT_BYTES,
+        };
+        account.tell(&self.results.answer(
+            &self.publication,
+            &self.audience,
+            account.party,
+            also,
+            limit_bytes,
+        ));
     }
 }
 

@@ -94,7 +94,7 @@ impl Volume {
         let decode = move || {
             let record: Record = codec::decode(&pieces.concat()).ok()?;
             let ids = record.sheets.iter().map(|sheet| sheet.id(post.worker.roster.genesis())).collect();
-            let announcement = Arc::new(Announcement::of(&record, &post.program));
+            let announcement = Arc::new(Announcement::of(&record, &post));
             Some(Arc::new(Self { shard, pieces, sheets: record.sheets, ids, announcement }))
         };
         let volume = host.compute(decode).await;

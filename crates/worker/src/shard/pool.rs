@@ -1,43 +1,48 @@
-//! Deciding how many triples to make ahead.
+//! Deciding how much to get ready before the close: triples, and memory to compute in.
 //!
-//! Any number is right: a stream that runs out makes more. The aim is that none does, and that little is wasted.
+//! Any amount is right: a stream that runs out makes more. The aim is that none does, and that little is wasted.
 //! So the pool follows the bids as they arrive, and starts from what the last round took.
 
 use super::window::{LULL, Live};
+use bulkhead_host::Host;
 use bulkhead_joint::Computation;
 use parking_lot::Mutex;
 use std::time::Duration;
 
 const REVIEW: Duration = Duration::from_millis(100);
-/// About 300 MB of shares. A larger round makes the rest as it goes.
-const ANDS_MAX: u64 = 1 << 28;
+/// A larger round makes the rest of its triples as it goes.
+const ANDS_MAX: u64 = 1 << 29;
 
 /// `bids` is how many have come so far, for each input.
 pub async fn fill(live: &Live, computation: &Computation, bids: &Mutex<Vec<usize>>) {
     let (post, worker) = (&live.post, &live.post.worker);
-    let auctions = || post.listing(&worker.view(), live.window.round).len();
-    let estimate = async |bids: Vec<usize>| {
-        let (engine, stage, auctions) = (post.engine.clone(), live.window.stage, auctions());
-        worker.host.compute(move || engine.estimate(stage, auctions, &bids).and_gates).await
-    };
-    let want = |ands: u64, percent: u64| computation.want((ands / 100 * percent).min(ANDS_MAX));
-
-    // How many bids the latest estimate was for.
+    // How many bids the latest estimate was for. One takes milliseconds, so it waits for an eighth more.
     let mut estimated = 0;
+    let mut estimate = async || {
+        let bids = bids.lock().clone();
+        let total: usize = bids.iter().sum();
+        if total <= estimated + estimated / 8 {
+            return 0;
+        }
+        let (engine, stage) = (post.engine.clone(), live.window.stage);
+        let auctions = post.listing(&worker.view(), live.window.round).len();
+        let ands = worker.host.compute(move || engine.estimate(stage, auctions, &bids).and_gates).await;
+        estimated = total;
+        ands
+    };
+
     let ahead = async {
         if let Some(previous) = post.previous(live.window) {
             post.archive.published(previous).await;
             worker.host.sleep(LULL).await;
         }
         worker.view.until(|view| post.listing(view, live.window.round).len() > 0).await;
-        want(post.archive.usual_ands(live.window.stage), 110);
+        let (mut ands, mut reserve) =
+            (post.archive.usual_ands(live.window.stage) / 10 * 11, Reserve::default());
         loop {
-            let bids = bids.lock().clone();
-            let total: usize = bids.iter().sum();
-            if total > estimated + estimated / 8 {
-                want(estimate(bids).await, 125);
-                estimated = total;
-            }
+            ands = ands.max(estimate().await / 4 * 5).min(ANDS_MAX);
+            computation.want(ands);
+            reserve.grow(&worker.host, ands).await;
             worker.host.sleep(REVIEW).await;
         }
     };
@@ -46,11 +51,24 @@ pub async fn fill(live: &Live, computation: &Computation, bids: &Mutex<Vec<usize
         () = live.mailbox.progress.until(|progress| progress.closed) => {}
         () = ahead, if !worker.config.cold => {}
     }
-
     // The log now takes a while to agree, and the processors have nothing else to do.
-    let bids = bids.lock().clone();
-    let total: usize = bids.iter().sum();
-    if total > estimated + estimated / 8 {
-        want(estimate(bids).await, 100);
+    computation.want(estimate().await.min(ANDS_MAX));
+}
+
+/// Memory that has been touched, and goes back to the allocator at the close for the computation to find there.
+/// The kernel takes longer to hand over a fresh page than the computation takes to fill it.
+#[derive(Default)]
+struct Reserve(Vec<Vec<u8>>);
+
+impl Reserve {
+    const BYTES_AN_AND: u64 = 2;
+    const PIECE_BYTES: usize = 31 << 20;
+    const PIECES_MAX: u64 = 8;
+
+    async fn grow(&mut self, host: &Host, ands: u64) {
+        let pieces = (ands * Self::BYTES_AN_AND / Self::PIECE_BYTES as u64).min(Self::PIECES_MAX);
+        while (self.0.len() as u64) < pieces {
+            self.0.push(host.compute(|| vec![1; Self::PIECE_BYTES]).await);
+        }
     }
 }

@@ -3,7 +3,7 @@
 use bulkhead_intake::AgreedSet;
 use bulkhead_primitives::{Digest, Outcome, Party, merkle};
 use bulkhead_protocol::{
-    bidder::{Interest, LARGE_EXCERPT_BYTES, Reply},
+    bidder::{Interest, Reply},
     form::Form,
     record::{Carry, Record},
     results::{AuctionResult, Excerpt, Publication},
@@ -85,14 +85,14 @@ impl Results {
         self.tree.root()
     }
 
-    /// A party's excerpt, or its table of contents if it is large and not wanted `whole`.
+    /// A party's excerpt, or its table of contents if it weighs more than the limit.
     pub fn answer(
         &self,
         publication: &Publication,
         audience: &Audience,
         party: Party,
         also: &Interest,
-        whole: bool,
+        limit_bytes: usize,
     ) -> Reply {
         let mut places = audience.0.get(&party).cloned().unwrap_or_default();
         match also {
@@ -105,7 +105,7 @@ impl Results {
             }
         }
         let results = || places.rising().map(|place| &self.auctions[place as usize]);
-        if !whole && results().map(AuctionResult::weight_bytes).sum::<usize>() > LARGE_EXCERPT_BYTES {
+        if results().map(AuctionResult::weight_bytes).sum::<usize>() > limit_bytes {
             let (shard, listed) = (publication.cleared.shard, publication.head.statement.auctions);
             return Reply::Contents { shard, listed, auctions: results().map(|it| it.auction).collect() };
         }

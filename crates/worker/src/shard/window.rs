@@ -160,11 +160,12 @@ impl Live {
             return pending().await;
         }
         tracing::debug!(shard = %cleared.shard, "published");
-        post.archive.announce(Arc::new(Announcement {
-            publication: publication.clone(),
-            results: results.clone(),
+        post.archive.announce(Arc::new(Announcement::new(
+            post,
+            publication.clone(),
+            results.clone(),
             audience,
-        }));
+        )));
         self.mailbox.progress.update(|progress| progress.announced = true);
         host.sleep(LULL).await;
         host.compute(move || results.record(publication, &agreed)).await
