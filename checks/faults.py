@@ -1,0 +1,171 @@
+#!/usr/bin/env python3
+"""Runs a fixed list of fault schedules on real processes, and holds each run against the promises.
+
+Each is a full Tidewater load, with equivocators and planted winners, played by `bulkhead-lab run` and then checked
+by history.py and `bulkhead audit`. A run that fails keeps its folder. Exits as history.py does: with 1 if a promise
+is broken, and with 3 if only `timely` is.
+"""
+import argparse
+import re
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+
+from plant import plant
+
+CHECKS = Path(__file__).resolve().parent
+ROOT = CHECKS.parent
+WINDOW_S = 15
+PATIENCE_S = 120
+COMEBACK_S = 5
+SMALL = "--auctions 40 --bids 30 --carriers 8 --shippers 12 --sheets 40"
+FAULT = re.compile(r"([a-z-]+):(\w+)(?:\.\d+)?(?:@(-?[\d.]+)(?:\+([\d.]+))?)?")
+CHEATS = {"lie", "omit", "two-faced", "silent"}
+
+
+@dataclass
+class Schedule:
+    name: str
+    rule: str
+    rounds: int
+    faults: str
+    options: str = ""
+    window_s: int | None = WINDOW_S
+    # More than two are faulty at some time, so a bid in good time may miss the close.
+    many_faulty: bool = False
+    # The faults overlap, and while they all hold there is no quorum.
+    outage: bool = False
+
+    def parsed(self):
+        """Each fault as (kind, operator, start, end), with times in seconds from the first close or None."""
+        for kind, operator, start, duration in (FAULT.fullmatch(fault).groups() for fault in self.faults.split()):
+            duration = duration or (COMEBACK_S if kind in ("wipe", "rollback") else None)
+            yield kind, operator, start and float(start), start and duration and float(start) + float(duration)
+
+
+def each(kind, operators, when):
+    return " ".join(f"{kind}:{operator}{when}" for operator in operators)
+
+
+# Half of a round's sheets are due in its last 0.75 s, and clearing takes the first few tenths after its close.
+SCHEDULES = [
+    Schedule("healthy", "lane", 1, ""),
+    Schedule("two-dead", "lane", 2, "kill:0 kill:4"),
+    Schedule("two-liars", "lane", 2, "lie:1 lie:5"),
+    Schedule("two-slow", "lane", 1, "slow:2 slow:3"),
+    Schedule("omit-and-two-faced", "lane", 2, "omit:0 two-faced:6"),
+    Schedule("killed-in-the-rush", "lane", 2, "kill:1@-0.5+3 kill:2@-0.2+4"),
+    Schedule("killed-in-clearing", "capacity", 2, "kill:3@0.1+2 kill:6@0.3+2"),
+    Schedule("paused-over-the-close", "market", 2, "pause:0@-0.6+4 pause:5@0.2+3"),
+    Schedule("leaders", "lane", 3, "kill:leader@-0.1+3 pause:leader@0.05+3 isolate:leader@14.9+3 wipe:leader@29.9"),
+    Schedule("wiped-in-the-rush", "tender", 2, "wipe:2@-0.4+1 omit:4"),
+    Schedule("wiped-in-clearing", "market", 2, "wipe:1@0.1+1 rollback:6@0.3+1"),
+    Schedule("rollback-and-liar", "capacity", 2, "lie:0 rollback:3@-3+1 rollback:5@14.5+1"),
+    Schedule("rolling-wipes", "lane", 4, " ".join(f"wipe:{n}@{8 * n - 8.5}+1" for n in range(7))),
+    Schedule("single-workers", "lane", 2, "kill:3.1@-0.5 wipe:5.0@-4+1 pause:5.2@14.6+3", "--workers 3"),
+    Schedule("workers-in-clearing", "capacity", 2, "rollback:1.2@0.1+1 isolate:4.0@-0.3+4", "--workers 3"),
+    Schedule("cold-and-two-faced", "lane", 1, "two-faced:1 kill:2@-1", "--cold"),
+    Schedule("far-apart", "lane", 2, "lie:3 isolate:6@-0.5+5", "--rtt-ms 60 --mbit 1000"),
+    Schedule("full-speed", "tender", 2, "omit:1 wipe:2@0.1+1", window_s=None),
+    Schedule("three-cut-off", "lane", 2, each("isolate", (0, 3, 5), "@-2+7"), many_faulty=True, outage=True),
+    Schedule("three-paused", "tender", 2, each("pause", (1, 2, 6), "@-0.4+5"), many_faulty=True, outage=True),
+    Schedule("all-killed-in-the-rush", "lane", 2, each("kill", range(7), "@-0.4+3"), many_faulty=True, outage=True),
+    Schedule("all-killed-in-clearing", "capacity", 2, each("kill", range(7), "@0.2+2"), many_faulty=True, outage=True),
+    Schedule("all-killed-early", "market", 2, each("kill", range(7), "@-10+1"), many_faulty=True, outage=True),
+    Schedule("power-cut-and-wipe", "lane", 2, each("kill", range(6), "@-0.4+2") + " wipe:6@-0.4+2", many_faulty=True),
+    Schedule("restart-with-two-dead", "lane", 2, "kill:0 kill:1 kill:2@-0.4+1", many_faulty=True),
+]
+
+
+def call(command, log):
+    """Runs a command to its end, adds its output to the log, and returns its exit code and that output."""
+    words = [str(word) for word in command]
+    done = subprocess.run(words, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, check=False)
+    with open(log, "a") as file:
+        print("$", *words, f"\n{done.stdout}", file=file)
+    return done.returncode, done.stdout.strip()
+
+
+def write_workload(schedule, folder, small):
+    seed = sum(schedule.name.encode())
+    options = f"--rule {schedule.rule} --rounds {schedule.rounds} --equivocate 0.0005 --seed {seed} {SMALL * small}"
+    subprocess.run([sys.executable, ROOT / "acceptance/generate.py", folder, *options.split()], check=True)
+    moments = [moment for _, _, *times in schedule.parsed() for moment in times if moment is not None]
+    plant(folder, schedule.window_s or WINDOW_S, moments, seed)
+
+
+def conditions(schedule, struck_us, out):
+    """What history.py is told of the run."""
+    faults = list(schedule.parsed())
+    options = ["--many-faulty"] * schedule.many_faulty
+    for option, kinds in ("--cheaters", CHEATS), ("--must-name", {"lie"}):
+        if operators := [operator for kind, operator, _, _ in faults if kind in kinds]:
+            options += [option, ",".join(operators)]
+    if schedule.outage:
+        with open(out / "history.jsonl") as history:
+            close_us = next(int(found[1]) for line in history if (found := re.search(r'"close_us":(\d+)', line)))
+        # A fault is logged as it is dealt, and needs a moment to take hold. None ends before its time.
+        end_us = close_us + int(1e6 * min(end for *_, end in faults))
+        options += ["--outage", f"{max(struck_us) + 300_000}..{end_us}"]
+    return options
+
+
+def try_schedule(schedule, folder, arguments):
+    """Returns `ok`, `SLOW` or `BROKEN`, and what there is to say."""
+    workload, out, log = folder / "workload", folder / "out", folder / "log"
+    write_workload(schedule, workload, arguments.small)
+    window = ["--window", schedule.window_s] if schedule.window_s else []
+    faults = [f"--fault={fault}" for fault in schedule.faults.split()]
+    run = [arguments.bin / "bulkhead-lab", "run", ROOT / f"examples/{schedule.rule}.bh", workload, "--out", out]
+    code, said = call([*run, *window, *faults, *schedule.options.split(), "--patience", PATIENCE_S], log)
+    if code:
+        return "BROKEN", f"the run failed: {said[-400:]}"
+    struck_us = [int(at) for at in re.findall(r"strikes .* at=(\d+)", said)]
+    if len(struck_us) != len(faults):
+        return "BROKEN", f"only {len(struck_us)} of {len(faults)} faults struck"
+    audit_code, audit_said = call([arguments.bin / "bulkhead", "audit", out], log)
+    history = [sys.executable, CHECKS / "history.py", out, "--workload", workload, *window]
+    code, said = call(history + conditions(schedule, struck_us, out), log)
+    if audit_code:
+        return "BROKEN", f"the audit failed: {audit_said[-400:]}\n{said}"
+    return {0: "ok", 3: "SLOW"}.get(code, "BROKEN"), said
+
+
+def main():
+    names = [schedule.name for schedule in SCHEDULES]
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--bin", type=Path, default=ROOT / "target/release", help="where the two binaries are")
+    parser.add_argument("--only", nargs="+", choices=names, default=names, metavar="NAME", help=", ".join(names))
+    parser.add_argument("--jobs", type=int, default=1, help="runs at a time; each wants some 16 cores in its rush")
+    parser.add_argument("--out", type=Path, help="where runs are made [default: a new temporary folder]")
+    parser.add_argument("--small", action="store_true", help="1,200 bids a round instead of 400,000")
+    arguments = parser.parse_args()
+    base = arguments.out or Path(tempfile.mkdtemp(prefix="bulkhead-faults-"))
+
+    def report(schedule):
+        folder, start = base / schedule.name, time.monotonic()
+        folder.mkdir(parents=True)
+        verdict, said = try_schedule(schedule, folder, arguments)
+        print(f"{verdict:6} {schedule.name} ({schedule.rule}, {time.monotonic() - start:.0f} s): {said}", flush=True)
+        if verdict == "ok":
+            shutil.rmtree(folder)
+        return verdict
+
+    with ThreadPoolExecutor(arguments.jobs) as pool:
+        verdicts = list(pool.map(report, [schedule for schedule in SCHEDULES if schedule.name in arguments.only]))
+    slow, broken = verdicts.count("SLOW"), verdicts.count("BROKEN")
+    print(f"{verdicts.count('ok')} kept every promise, {slow} broke only `timely`, {broken} broke another")
+    if slow or broken:
+        print(f"their folders are in {base}")
+    elif not arguments.out:
+        base.rmdir()
+    return 1 if broken else 3 if slow else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,232 @@
+"""The checks can fail: every rule of history.py fires on a doctored copy of a real run, and every plant matters.
+
+BULKHEAD_BIN=target/debug python3 -m unittest discover checks
+"""
+import json
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+import unittest
+from dataclasses import replace
+from pathlib import Path
+
+import history
+import plant
+from history import oracle
+
+ROOT = Path(__file__).resolve().parent.parent
+BIN = Path(os.environ.get("BULKHEAD_BIN", ROOT / "target/release"))
+SIZE = "--rounds 2 --auctions 12 --bids 10 --carriers 5 --shippers 4 --sheets 4"
+
+
+def generate(folder, options):
+    subprocess.run([sys.executable, ROOT / "acceptance/generate.py", folder, *f"{SIZE} {options}".split()], check=True)
+
+
+class Doctor:
+    """A copy of a run, open to changes."""
+
+    def __init__(self, folder, conditions):
+        self.folder, self.conditions = folder, conditions
+        self.events = history.read_lines(folder / "history.jsonl")
+
+    def all(self, kind, **wanted):
+        return [event for event in self.events if event["event"] == kind and wanted.items() <= event.items()]
+
+    def last(self, kind, **wanted):
+        return self.all(kind, **wanted)[-1]
+
+    def drop(self, events):
+        self.events = [event for event in self.events if event not in events]
+
+    def add(self, kind, **fields):
+        self.events.append({"at_us": self.events[-1]["at_us"], "event": kind, **fields})
+
+    def assume(self, **conditions):
+        self.conditions = replace(self.conditions, **conditions)
+
+    def edit(self, pattern, change):
+        for path in self.folder.glob(pattern):
+            path.write_text("".join(change(path.read_text().splitlines(keepends=True))))
+
+    def report(self, **figures):
+        self.edit("report.json", lambda lines: json.dumps(json.loads("".join(lines)) | figures))
+
+    @property
+    def sheet(self):
+        """The sheet that the doctoring is about."""
+        return self.last("sent")["sheet"]
+
+    def receipts(self):
+        return [event for event in self.all("receipt", valid=True) if self.sheet in event["sheets"]]
+
+    def deal(self):
+        return next(event for event in reversed(self.all("result")) if event.get("private"))
+
+    def take_out_of_the_record(self):
+        self.edit("record/*/sheets.jsonl", lambda lines: [line for line in lines if self.sheet not in line])
+
+    def make_late(self, operators=range(3), reason="Late"):
+        self.take_out_of_the_record()
+        self.drop(self.all("saved", sheet=self.sheet) + self.receipts())
+        for operator in operators:
+            self.add("refusal", operator=operator, sheets=[self.sheet], reason=reason)
+        self.add("refused", sheet=self.sheet, reason=reason)
+
+    def breaches(self):
+        (self.folder / "history.jsonl").write_text("".join(json.dumps(event) + "\n" for event in self.events))
+        return history.breaches(history.Run(self.folder, self.conditions))
+
+
+def update(events, **fields):
+    for event in events:
+        event.update(fields)
+
+
+def superseded_receipts(doctor):
+    receipts = doctor.receipts()
+    update(receipts, life=0, seen=[[receipt["operator"], 1] for receipt in receipts[:3]])
+
+
+def lost_unannounced(doctor):
+    doctor.take_out_of_the_record()
+    doctor.drop(doctor.all("saved", sheet=doctor.sheet))
+
+
+def never_told(doctor):
+    doctor.make_late()
+    doctor.drop(doctor.all("refused"))
+
+
+def late_by(early_s):
+    """A sheet that was due so long before a close by the clock is out."""
+
+    def doctoring(doctor):
+        doctor.make_late()
+        doctor.assume(window_s=10, workload=None)
+        close_us = doctor.last("closes", round=doctor.last("sent")["round"])["close_us"]
+        update(doctor.all("placed", sheet=doctor.sheet), due_us=close_us - int(early_s * history.SECOND_US))
+
+    return doctoring
+
+
+def sealed_twice(doctor):
+    again = doctor.last("sent") | {"sheet": "f" * 16}
+    doctor.events += [again, doctor.last("saved") | {"sheet": again["sheet"]}]
+
+
+def panic_logged(doctor):
+    (doctor.folder / "disks/operator-0").mkdir(parents=True)
+    (doctor.folder / "disks/operator-0/control.log").write_text("thread 'main' panicked at")
+
+
+def other_winner(lines):
+    return [line.replace('"winner":"carrier-', '"winner":"carrier-1') for line in lines]
+
+
+# The rule, a part of the sentence that it must give, and what is done to the run.
+DOCTORINGS = [
+    ("workload_is_played", "never sent", lambda d: d.last("sent")["bids"][0].update(slot=99)),
+    ("workload_is_played", "not in the workload", lambda d: d.last("sent")["bids"][0].update(version=99)),
+    ("workload_is_played", "would not send", lambda d: d.add("rejected", party="carrier-0", reason="no")),
+    ("workload_is_played", "before it was due", lambda d: (d.assume(window_s=1), d.last("sent").update(at_us=0))),
+    ("saved_means_five_receipts", "called saved", lambda d: d.drop(d.receipts()[4:])),
+    ("saved_means_five_receipts", "called saved", lambda d: update(d.receipts()[4:], valid=False)),
+    ("saved_means_five_receipts", "called saved", lambda d: update(d.receipts()[3:], operator=0)),
+    ("saved_means_five_receipts", "called saved", superseded_receipts),
+    ("saved_is_never_lost", "not in the agreed set", Doctor.take_out_of_the_record),
+    ("saved_is_never_lost", "not in the agreed set", lost_unannounced),
+    ("every_sheet_is_settled", "not told just that", lambda d: d.drop([d.last("saved")])),
+    ("every_sheet_is_settled", "not told just that", lambda d: d.add("refused", sheet=d.sheet, reason="Late")),
+    ("every_sheet_is_settled", "nobody sent it", lambda d: d.drop([d.last("sent")])),
+    ("every_sheet_is_settled", "never told", never_told),
+    ("every_sheet_is_settled", "fewer than three", lambda d: d.make_late(operators=[1, 2, 2])),
+    ("every_sheet_is_settled", "well formed", lambda d: d.make_late(reason="OverQuota")),
+    ("agreed_is_saved", "not in agreed/", lambda d: d.edit("agreed/offers.csv", lambda lines: lines[:-1])),
+    ("agreed_is_saved", "never saved", Doctor.make_late),
+    ("agreed_is_saved", "not what was listed", lambda d: d.last("listed")["parameters"].update(miles=0)),
+    ("one_result", "has the heads", lambda d: d.last("published").update(head="1" * 16)),
+    ("one_result", "second result", lambda d: d.deal().update(public={"winner": None})),
+    ("one_result", "the record has another", lambda d: d.edit("record/*/results.jsonl", other_winner)),
+    ("everyone_gets_the_result", "has no result", lambda d: d.drop([d.deal()])),
+    ("everyone_gets_the_result", "nobody has", lambda d: d.drop(d.all("result", auction=3))),
+    ("results_are_central", "wrong result", lambda d: update(d.all("result"), public={"winner": "carrier-0"})),
+    ("results_are_central", "results.jsonl is wrong", lambda d: d.edit("results.jsonl", other_winner)),
+    ("private_outputs_are_exact", "learnt", lambda d: d.deal()["private"].update(price=0)),
+    ("private_outputs_are_exact", "learnt None", lambda d: d.deal().update(private=None)),
+    ("private_outputs_are_exact", "not None", lambda d: d.last("result", private=None).update(private={"price": 1})),
+    ("nothing_before_the_close", "before its close", lambda d: d.last("excerpt").update(at_us=0)),
+    ("nothing_before_the_close", "when results were out", lambda d: d.last("sent").update(at_us=2**60)),
+    ("only_the_guilty_are_named", "names", lambda d: d.last("result", named=[]).update(named=["carrier-0"])),
+    ("only_the_guilty_are_named", "names []", lambda d: update(d.all("result"), named=[])),
+    ("only_the_guilty_are_named", "names", lambda d: d.last("result").update(guilty="shipper-99")),
+    ("only_the_guilty_are_named", "the report names", lambda d: d.report(named_bidders=[])),
+    ("only_the_guilty_are_named", "on two sheets", sealed_twice),
+    ("only_the_guilty_are_named", "honest, and named", lambda d: d.report(named=["operator-3"])),
+    ("only_the_guilty_are_named", "is not named", lambda d: d.assume(must_name=frozenset([3]))),
+    ("published_in_order", "does not follow", lambda d: update(d.all("published", round=1), previous="0" * 16)),
+    ("published_in_order", "signed by", lambda d: d.last("published").update(signers=[0, 1, 2, 3, 3])),
+    ("published_in_order", "is over 11", lambda d: d.last("published").update(auctions=11)),
+    ("published_in_order", "out of turn", lambda d: d.events.append(d.last("result"))),
+    ("published_in_order", "under no head", lambda d: d.drop(d.all("published", party=d.deal()["party"]))),
+    ("published_in_order", "auctions in order", lambda d: d.edit("results.jsonl", reversed)),
+    ("never_guessed", "saved without", lambda d: d.assume(outage_us=(0, 2**60))),
+    ("never_guessed", "published without", lambda d: d.assume(outage_us=(0, 2**60))),
+    ("nothing_crashes", "crashed", lambda d: d.report(crashed=["operator-1"])),
+    ("nothing_crashes", "a panic", panic_logged),
+    ("report_is_true", "bids_saved", lambda d: d.report(bids_saved=1)),
+    ("report_is_true", "receipt_ms", lambda d: d.report(receipt_ms={"max": 0})),
+    ("report_is_true", "close_to_result_ms", lambda d: d.report(close_to_result_ms={"max": 0})),
+    ("timely", "is not agreed", Doctor.make_late),
+    ("timely", "due 1.00 s before", late_by(1)),
+]
+
+
+class History(unittest.TestCase):
+    @classmethod
+    def setUpClass(cls):
+        cls.scratch = Path(cls.enterClassContext(tempfile.TemporaryDirectory()))
+        generate(cls.scratch / "workload", "--equivocate 0.03")
+        run = [BIN / "bulkhead", "run", ROOT / "examples/lane.bh", cls.scratch / "workload"]
+        subprocess.run([*run, "--out", cls.scratch / "run"], check=True, capture_output=True)
+
+    def breaches_after(self, doctoring):
+        copy = Path(tempfile.mkdtemp(dir=self.scratch))
+        shutil.copytree(self.scratch / "run", copy, ignore=shutil.ignore_patterns("disks"), dirs_exist_ok=True)
+        doctor = Doctor(copy, history.Conditions(workload=self.scratch / "workload"))
+        doctoring(doctor)
+        return doctor.breaches()
+
+    def test_a_sound_run_breaks_no_rule(self):
+        self.assertEqual(self.breaches_after(lambda _: None), {})
+
+    def test_each_doctoring_breaks_its_rule(self):
+        for name, words, doctoring in DOCTORINGS:
+            with self.subTest(rule=name, words=words):
+                self.assertIn(words, "\n".join(self.breaches_after(doctoring).get(name, [])[:1000]))
+
+    def test_a_sheet_of_the_last_second_may_be_late(self):
+        broken = self.breaches_after(late_by(0.999)).keys()
+        self.assertFalse(broken & {"timely", "every_sheet_is_settled", "saved_is_never_lost"})
+
+    def test_each_rule_is_doctored_and_documented(self):
+        self.assertEqual({name for name, _, _ in DOCTORINGS}, set(history.RULES))
+        promises = (ROOT / "checks/PROMISES.md").read_text()
+        self.assertEqual([name for name in history.RULES if f"`{name}`" not in promises], [])
+
+
+class Plants(unittest.TestCase):
+    def test_losing_a_plant_changes_its_result(self):
+        for rule, (name, _, _) in plant.PLANTS.items():
+            with self.subTest(rule=rule), tempfile.TemporaryDirectory() as scratch:
+                folder = Path(scratch)
+                generate(folder, f"--rule {rule}")
+                plants = plant.plant(folder, 15, [-3])
+                planted = list(oracle.results(folder))
+                rows = (folder / f"{name}.csv").read_text().splitlines(keepends=True)
+                (folder / f"{name}.csv").write_text("".join(rows[: -len(plants)]))
+                changed = [history.place(a) for a, b in zip(planted, oracle.results(folder)) if a != b]
+                self.assertEqual(changed, [tuple(row[:2]) for row in plants])
+                self.assertEqual(len(plants), 12)
