@@ -73,8 +73,18 @@ pub(crate) enum Command {
     ForgetBefore(u64),
 }
 
+/// How far an operator has got with what it was sent.
+#[derive(Default)]
+struct Headway {
+    heard: Time,
+    /// The latest place of a sheet that it has answered.
+    answered: u64,
+}
+
 struct Pending {
     sheet: Arc<Filled>,
+    /// In the order of first sending, from 1.
+    place: u64,
     tally: Tally,
     refusals: BTreeMap<OperatorId, Refusal>,
     due: Time,
@@ -102,6 +112,8 @@ pub(crate) struct Courier {
     reporter: Reporter,
     pending: BTreeMap<SheetId, Pending>,
     settled: BTreeMap<SheetId, (Arc<Filled>, Verdict)>,
+    tracked: u64,
+    headway: BTreeMap<OperatorId, Headway>,
     /// No pending sheet is due before this.
     next_due: Time,
 }
@@ -114,8 +126,8 @@ impl Courier {
         scribe: mpsc::UnboundedSender<Errand>,
         reporter: Reporter,
     ) -> Self {
-        let (pending, settled) = Default::default();
-        Self { host, roster, board, scribe, reporter, pending, settled, next_due: Time::NEVER }
+        let (pending, settled, tracked, headway) = Default::default();
+        Self { host, roster, board, scribe, reporter, pending, settled, tracked, headway, next_due: Time::NEVER }
     }
 
     /// Takes up a note from before a restart.
@@ -185,9 +197,10 @@ impl Courier {
         if self.pending.contains_key(&id) || self.settled.contains_key(&id) {
             return false;
         }
+        self.tracked += 1;
         let (tally, refusals, waiters) = Default::default();
         self.pending
-            .insert(id, Pending { sheet, tally, refusals, due, pause: PAUSE_MIN, hurried: 0, waiters });
+            .insert(id, Pending { sheet, place: self.tracked, tally, refusals, due, pause: PAUSE_MIN, hurried: 0, waiters });
         self.next_due = self.next_due.min(due);
         true
     }
@@ -195,12 +208,22 @@ impl Courier {
     fn hear(&mut self, operator: OperatorId, news: News) {
         match news {
             News::Connected => self.resend_to(operator, |_| true),
-            News::Receipt(receipt) => self.count(operator, receipt.into()),
+            News::Receipt(receipt) => {
+                self.note_headway(operator, receipt.sheets.iter().map(|(_, id)| id));
+                self.count(operator, receipt.into());
+            }
             News::Refused { sheets, reason } => {
+                self.note_headway(operator, sheets.iter());
                 sheets.iter().for_each(|id| self.note_refusal(operator, id, reason));
                 self.reporter.report(|| Event::Refusal { operator, sheets, reason });
             }
         }
+    }
+
+    fn note_headway<'a>(&mut self, operator: OperatorId, sheets: impl Iterator<Item = &'a SheetId>) {
+        let headway = self.headway.entry(operator).or_default();
+        let places = sheets.filter_map(|id| Some(self.pending.get(id)?.place));
+        *headway = Headway { heard: self.host.now(), answered: places.fold(headway.answered, u64::max) };
     }
 
     /// A signature is checked only if it would add to some sheet's count, so most sheets cost five checks.
@@ -267,7 +290,10 @@ impl Courier {
     fn resend_due(&mut self) {
         let now = self.host.now();
         for operator in self.board.reachable() {
-            self.resend_to(operator, |pending| pending.due <= now);
+            // One that is working through earlier sheets has not lost this one, and a copy would only delay it.
+            let busy = self.headway.get(&operator).filter(|headway| now.since(headway.heard) < PAUSE_MIN);
+            let reached = busy.map_or(u64::MAX, |headway| headway.answered);
+            self.resend_to(operator, |pending| pending.due <= now && pending.place <= reached);
         }
         for pending in self.pending.values_mut().filter(|pending| pending.due <= now) {
             pending.pause = PAUSE_MAX.min(pending.pause * 2);
