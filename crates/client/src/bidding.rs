@@ -72,6 +72,11 @@ struct Row {
     orders: Vec<usize>,
 }
 
+struct Draft {
+    row: Row,
+    needs_version: bool,
+}
+
 /// What one call of [`Client::submit`] works with.
 struct Setting {
     client: Client,
@@ -105,20 +110,24 @@ impl Client {
         let auctions: Vec<_> = orders.iter().map(|order| order.auction).collect();
         let (epoch, listing) = self.listing(window.round, &auctions).await;
         let pad_keys = self.pad_keys(epoch).await.ok_or(Error::Expired(window))?;
+        let setting = Setting { client: self.clone(), window, epoch, listing, pad_keys };
+        let is_light = orders.len() <= LIGHT_ORDERS;
+        // Most of the work needs no desk, so calls may overlap in it.
+        let draft = move || setting.draft_all(orders).map(|drafts| (setting, drafts));
+        let (setting, drafts) = if is_light { draft() } else { self.0.host.compute(draft).await }?;
+
         let mut desk = self.0.desk.clone().lock_owned().await;
-        for order in orders.iter().filter(|it| it.version.is_none() && listing.contains_key(&it.auction)) {
-            let shard = window.shard(self.program().shard_of(order.auction));
+        for draft in drafts.iter().filter(|draft| draft.needs_version) {
+            let shard = setting.shard_of(draft.row.bid.auction);
             if !desk.floors.contains_key(&shard) {
                 self.recover(shard, &mut desk).await;
             }
         }
-        let setting = Setting { client: self.clone(), window, epoch, listing, pad_keys };
-        let is_light = orders.len() <= LIGHT_ORDERS;
-        let mut work = move || {
-            let signing = setting.sign(&orders, &mut desk)?;
+        let sign = move || {
+            let signing = setting.sign(drafts, &mut desk)?;
             Ok(setting.client.post(window.round, signing, &mut desk))
         };
-        if is_light { work() } else { self.0.host.compute(work).await }
+        if is_light { sign() } else { self.0.host.compute(sign).await }
     }
 
     /// Writes the sheets down, and has them sent once they are durable.
@@ -172,17 +181,39 @@ impl Client {
 }
 
 impl Setting {
-    fn sign(&self, orders: &[Order], desk: &mut Desk) -> Result<Signing, Error> {
-        let (mut signing, mut complaints) = (Signing::default(), Vec::new());
-        let mut rows: BTreeMap<(AuctionId, u8, u8), Vec<Row>> = BTreeMap::new();
-        for (index, order) in orders.iter().enumerate() {
-            let neighbours = rows.entry((order.auction, order.input, order.slot)).or_default();
-            if let Err(reason) = self.take(index, order, neighbours, desk, &mut signing) {
-                complaints.push((index, reason));
+    fn shard_of(&self, auction: AuctionId) -> Shard {
+        self.window.shard(self.client.program().shard_of(auction))
+    }
+
+    fn draft_all(&self, orders: Vec<Order>) -> Result<Vec<Draft>, Error> {
+        let (mut drafts, mut complaints) = (Vec::with_capacity(orders.len()), Vec::new());
+        let mut random = self.client.0.host.rng();
+        for (index, order) in orders.into_iter().enumerate() {
+            match self.draft(index, order, &mut random) {
+                Ok(draft) => drafts.push(draft),
+                Err(reason) => complaints.push((index, reason)),
             }
         }
-        if !complaints.is_empty() {
-            return Err(Error::Orders(complaints));
+        if complaints.is_empty() { Ok(drafts) } else { Err(Error::Orders(complaints)) }
+    }
+
+    fn draft(&self, index: usize, order: Order, random: &mut Rng) -> Result<Draft, String> {
+        let (seat, Order { auction, input, slot, version, value }) = (self.seat(&order)?, order);
+        let prepare =
+            |value| self.client.engine().prepare(&seat, input.into(), slot, value, &random.random());
+        let prepared = value.as_ref().map(prepare).transpose().map_err(|error| error.to_string())?;
+        let bid = Bid { auction, input, slot, version: version.unwrap_or(0), withdrawn: value.is_none() };
+        let value = value.and_then(|value| serde_json::to_string(&value).ok());
+        Ok(Draft { row: Row { bid, value, prepared, orders: vec![index] }, needs_version: version.is_none() })
+    }
+
+    fn sign(&self, drafts: Vec<Draft>, desk: &mut Desk) -> Result<Signing, Error> {
+        let mut signing = Signing::default();
+        let mut rows: BTreeMap<(AuctionId, u8, u8), Vec<Row>> = BTreeMap::new();
+        for draft in drafts {
+            let Bid { auction, input, slot, .. } = draft.row.bid;
+            let neighbours = rows.entry((auction, input, slot)).or_insert_with(|| Vec::with_capacity(1));
+            self.take(draft, neighbours, desk, &mut signing)?;
         }
 
         // Two bids with one place and version cannot share a sheet, so the second goes on another pile.
@@ -209,43 +240,34 @@ impl Setting {
         Ok(signing)
     }
 
-    /// Makes a row of an order, unless a row or a sheet already says the very same.
+    /// Adds a row to those for its place, unless one of them or an earlier sheet says the very same.
     fn take(
         &self,
-        index: usize,
-        order: &Order,
+        draft: Draft,
         neighbours: &mut Vec<Row>,
-        desk: &mut Desk,
+        desk: &Desk,
         signing: &mut Signing,
-    ) -> Result<(), String> {
-        let Order { auction, input, slot, .. } = *order;
-        let seat = self.seat(order)?;
+    ) -> Result<(), Error> {
+        let Draft { mut row, needs_version } = draft;
+        let Bid { auction, input, slot, .. } = row.bid;
         let earlier = desk.signed.get(&(self.window, auction, input, slot)).map_or(&[][..], Vec::as_slice);
-        let version = match order.version {
-            Some(version) => version,
-            None => {
-                let floor = desk.floors.get(&self.window.shard(self.client.program().shard_of(auction)));
-                let used = earlier.iter().map(|(filled, row)| filled.sheet.header.bids[*row].version);
-                let used = used.chain(neighbours.iter().map(|row| row.bid.version)).chain(floor.copied());
-                used.max().unwrap_or(0).checked_add(1).ok_or("this slot has run out of versions")?
-            }
-        };
-        let bid = Bid { auction, input, slot, version, withdrawn: order.value.is_none() };
-        let value = order.value.as_ref().map(Json::to_string);
-
-        let says_the_same = |(filled, row): &&(Arc<Filled>, usize)| {
-            filled.sheet.header.bids[*row] == bid && filled.values[*row] == value
-        };
-        if let Some((filled, _)) = earlier.iter().find(says_the_same) {
-            signing.carriers.entry(filled.id).or_default().push(index);
-        } else if let Some(row) = neighbours.iter_mut().find(|row| row.bid == bid && row.value == value) {
-            row.orders.push(index);
+        if needs_version {
+            let signed = earlier.iter().map(|(filled, place)| filled.sheet.header.bids[*place].version);
+            let floor = desk.floors.get(&self.shard_of(auction)).copied();
+            let highest = signed.chain(neighbours.iter().map(|other| other.bid.version)).chain(floor).max();
+            let exhausted =
+                || Error::Orders(vec![(row.orders[0], "this slot has run out of versions".into())]);
+            row.bid.version = highest.unwrap_or(0).checked_add(1).ok_or_else(exhausted)?;
+        }
+        let is_same = |bid: &Bid, value: &Option<String>| (bid, value) == (&row.bid, &row.value);
+        if let Some((filled, _)) =
+            earlier.iter().find(|(it, at)| is_same(&it.sheet.header.bids[*at], &it.values[*at]))
+        {
+            signing.carriers.entry(filled.id).or_default().extend(row.orders);
+        } else if let Some(other) = neighbours.iter_mut().find(|other| is_same(&other.bid, &other.value)) {
+            other.orders.extend(row.orders);
         } else {
-            let engine = self.client.engine();
-            let prepare = |value| engine.prepare(&seat, input.into(), slot, value, &desk.random.random());
-            let prepared =
-                order.value.as_ref().map(prepare).transpose().map_err(|error| error.to_string())?;
-            neighbours.push(Row { bid, value, prepared, orders: vec![index] });
+            neighbours.push(row);
         }
         Ok(())
     }

@@ -127,7 +127,18 @@ impl Courier {
         reporter: Reporter,
     ) -> Self {
         let (pending, settled, tracked, headway) = Default::default();
-        Self { host, roster, board, scribe, reporter, pending, settled, tracked, headway, next_due: Time::NEVER }
+        Self {
+            host,
+            roster,
+            board,
+            scribe,
+            reporter,
+            pending,
+            settled,
+            tracked,
+            headway,
+            next_due: Time::NEVER,
+        }
     }
 
     /// Takes up a note from before a restart.
@@ -155,7 +166,12 @@ impl Courier {
             }
             tokio::select! {
                 biased;
-                Some(command) = commands.recv() => self.obey(command),
+                Some(command) = commands.recv() => {
+                    let mut fresh = Vec::new();
+                    let waiting = std::iter::from_fn(|| commands.try_recv().ok());
+                    [command].into_iter().chain(waiting).for_each(|command| self.obey(command, &mut fresh));
+                    self.send(self.roster.committee().operators(), &fresh);
+                }
                 () = &mut alarm => {
                     (alarm_at, alarm) = (Time::NEVER, self.host.sleep_until(Time::NEVER));
                     self.resend_due();
@@ -165,13 +181,13 @@ impl Courier {
         }
     }
 
-    fn obey(&mut self, command: Command) {
+    fn obey(&mut self, command: Command, fresh: &mut Vec<Arc<Filled>>) {
         match command {
             Command::Post(mut sheets) => {
                 let due = self.host.now() + PAUSE_MIN;
                 sheets.retain(|sheet| self.track(sheet.clone(), due));
                 sheets.iter().for_each(|sheet| self.reporter.report(|| Event::Sent(sheet.clone())));
-                self.send(self.roster.committee().operators(), &sheets);
+                fresh.extend(sheets);
             }
             Command::Await(id, waiter) => match (self.settled.get(&id), self.pending.get_mut(&id)) {
                 (Some((_, verdict)), _) => drop(waiter.send(*verdict)),
@@ -199,8 +215,19 @@ impl Courier {
         }
         self.tracked += 1;
         let (tally, refusals, waiters) = Default::default();
-        self.pending
-            .insert(id, Pending { sheet, place: self.tracked, tally, refusals, due, pause: PAUSE_MIN, hurried: 0, waiters });
+        self.pending.insert(
+            id,
+            Pending {
+                sheet,
+                place: self.tracked,
+                tally,
+                refusals,
+                due,
+                pause: PAUSE_MIN,
+                hurried: 0,
+                waiters,
+            },
+        );
         self.next_due = self.next_due.min(due);
         true
     }

@@ -21,6 +21,9 @@ use std::{
 use tokio::sync::mpsc;
 
 const LAZY_SYNC: Duration = Duration::from_secs(2);
+/// Sheets that come closer together than this share a sync, a frame to each operator, and often a receipt.
+/// A sheet that comes alone does not wait.
+const SYNC_SPACING: Duration = Duration::from_millis(8);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Note {
@@ -124,8 +127,10 @@ impl Scribe {
                 }
             }
             if !waiting.is_empty() || received.is_none() {
+                let spacing = host.sleep(SYNC_SPACING);
                 self.sync().await?;
                 waiting.into_iter().for_each(|then| then());
+                spacing.await;
             }
             if received == Some(0) {
                 return self.sync().await;

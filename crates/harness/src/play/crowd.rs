@@ -12,7 +12,7 @@ use bulkhead_protocol::{bidder::Interest, motion::Schedule};
 use bulkhead_workload::{Listing, Row};
 use futures::{
     StreamExt, TryStreamExt,
-    future::{join_all, try_join, try_join_all},
+    future::{Either, join_all, ready, try_join, try_join_all},
     stream,
 };
 use std::{
@@ -22,8 +22,8 @@ use std::{
 };
 
 const CONNECTING_AT_ONCE: usize = 256;
-/// At full speed, a party goes on while fewer of its sheets than this are unsettled.
-const SHEETS_IN_FLIGHT: usize = 1_024;
+/// At full speed, a party goes on while the sheets of fewer moments than this are unsettled.
+const MOMENTS_IN_FLIGHT: usize = 1_024;
 
 pub(super) struct Crowd {
     play: Arc<Play>,
@@ -216,44 +216,52 @@ async fn start_client(play: Arc<Play>, party: Party, key: SecretKey) -> Result<C
 
 /// Sends one party's rows of one window, each when it is due.
 async fn bid(play: Arc<Play>, client: Client, window: Window, rows: Vec<Row>, pace: Pace) -> Result<Bidding> {
-    let (mut bidding, mut unsettled) = (Bidding::default(), VecDeque::new());
-    for moment in rows.chunk_by(|one, next| one.at_ms == next.at_ms && !play.singly) {
-        let due = match pace {
-            Pace::FullSpeed => {
-                while unsettled.len() >= SHEETS_IN_FLIGHT
-                    && let Some(oldest) = unsettled.pop_front()
-                {
-                    bidding.settle(oldest).await?;
-                }
-                play.host.now()
-            }
-            Pace::Clock { opens, lasts, out_of_ms } => {
-                let micros = lasts.as_micros() * u128::from(moment[0].at_ms) / u128::from(out_of_ms.max(1));
-                opens + Duration::from_micros(micros.try_into().unwrap_or(u64::MAX))
-            }
-        };
-        play.host.sleep_until(due).await;
+    let (mut bidding, mut under_way) = (Bidding::default(), VecDeque::new());
+    let mut rows = rows.into_iter().peekable();
+    while let Some(first) = rows.next() {
+        let at_ms = first.at_ms;
+        let alike = std::iter::from_fn(|| rows.next_if(|row| row.at_ms == at_ms && !play.singly));
+        let moment: Vec<_> = [first].into_iter().chain(alike).collect();
         bidding.figures.bids_sent += moment.len() as u64;
-        for (ticket, rows) in submit(&play, &client, window, moment.iter().collect()).await? {
-            play.tell(Happening::Placed { party: client.party(), sheet: ticket.sheet, due });
-            unsettled.push_back((ticket, rows, due));
+        let submit = |due| submit(play.clone(), client.clone(), window, moment, due);
+        under_way.push_back(match pace {
+            Pace::FullSpeed => Either::Left(ready(submit(play.host.now()).await)),
+            // A task of its own, so that no sheet waits for the party's earlier ones to be made.
+            Pace::Clock { opens, lasts, out_of_ms } => {
+                let micros = lasts.as_micros() * u128::from(at_ms) / u128::from(out_of_ms.max(1));
+                let due = opens + Duration::from_micros(micros.try_into().unwrap_or(u64::MAX));
+                play.host.sleep_until(due).await;
+                Either::Right(play.host.spawn(submit(due)))
+            }
+        });
+        let is_full = matches!(pace, Pace::FullSpeed) && under_way.len() >= MOMENTS_IN_FLIGHT;
+        if let Some(oldest) = under_way.pop_front_if(|_| is_full) {
+            bidding.settle(oldest.await?).await?;
         }
     }
-    for sheet in unsettled {
-        bidding.settle(sheet).await?;
+    for moment in under_way {
+        bidding.settle(moment.await?).await?;
     }
     Ok(bidding)
 }
 
-/// Sends the rows that the party may send, and gives the rows that each ticket stands for.
-async fn submit<'a>(
-    play: &Play,
-    client: &Client,
+/// The rows of one moment, on their way.
+struct Submitted {
+    rows: Vec<Row>,
+    tickets: Vec<Ticket>,
+    due: Time,
+}
+
+/// Sends the rows that the party may send.
+async fn submit(
+    play: Arc<Play>,
+    client: Client,
     window: Window,
-    mut rows: Vec<&'a Row>,
-) -> Result<Vec<(Ticket, Vec<&'a Row>)>> {
+    mut rows: Vec<Row>,
+    due: Time,
+) -> Result<Submitted> {
     let interface = play.interface();
-    let order = |row: &&Row| Order {
+    let order = |row: &Row| Order {
         auction: row.auction,
         input: row.input as u8,
         slot: row.slot,
@@ -263,37 +271,40 @@ async fn submit<'a>(
             .as_ref()
             .map(|words| interface.words_to_json(&interface.inputs[row.input].shape, words)),
     };
-    loop {
+    let tickets = loop {
         match client.submit(window, rows.iter().map(order).collect()).await {
             Err(Error::Orders(complaints)) => {
                 for (place, reason) in complaints.into_iter().rev() {
-                    play.tell(Happening::Rejected { row: rows.remove(place).clone(), reason });
+                    play.tell(Happening::Rejected { row: rows.remove(place), reason });
                 }
             }
-            tickets => {
-                let with_rows = |ticket: Ticket| {
-                    let carried = ticket.orders.iter().map(|place| rows[*place]).collect();
-                    (ticket, carried)
-                };
-                return Ok(tickets?.into_iter().map(with_rows).collect());
-            }
+            tickets => break tickets?,
         }
-    }
+    };
+    tickets
+        .iter()
+        .for_each(|it| play.tell(Happening::Placed { party: client.party(), sheet: it.sheet, due }));
+    Ok(Submitted { rows, tickets, due })
 }
 
 impl Bidding {
-    async fn settle(&mut self, (ticket, rows, due): (Ticket, Vec<&Row>, Time)) -> Result<()> {
-        let verdict = ticket.verdict().await?;
-        self.figures.sheets_sent += 1;
-        self.last_verdict = self.last_verdict.max(Some(verdict.at));
-        match verdict.fate {
-            Fate::Saved => {
-                self.figures.bids_saved += rows.len() as u64;
-                self.figures.receipt.note(verdict.at.since(due), rows.len() as u64);
-                self.saved.extend(rows.into_iter().cloned());
+    async fn settle(&mut self, Submitted { rows, tickets, due }: Submitted) -> Result<()> {
+        let mut rows: Vec<_> = rows.into_iter().map(Some).collect();
+        for mut ticket in tickets {
+            let (carried, verdict) = (std::mem::take(&mut ticket.orders), ticket.verdict().await?);
+            self.figures.sheets_sent += 1;
+            self.last_verdict = self.last_verdict.max(Some(verdict.at));
+            match verdict.fate {
+                Fate::Saved => {
+                    self.figures.bids_saved += carried.len() as u64;
+                    self.figures.receipt.note(verdict.at.since(due), carried.len() as u64);
+                    self.saved.extend(carried.into_iter().filter_map(|place| rows[place].take()));
+                }
+                Fate::Refused(_) => {}
+                Fate::Forgotten => {
+                    bail!("the operators forgot a window before a bidder had heard of its sheet")
+                }
             }
-            Fate::Refused(_) => {}
-            Fate::Forgotten => bail!("the operators forgot a window before a bidder had heard of its sheet"),
         }
         Ok(())
     }
