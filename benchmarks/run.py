@@ -41,6 +41,7 @@ CASES = {
     "singly": ("lane", "", "--window 200 --singly"),
     "capacity": ("capacity", "", WINDOW),
     "market": ("market", "", WINDOW),
+    "score": ("business/score", "", WINDOW),
     "20-rounds": ("lane", "--rounds 20", "--window 10"),
     "naive": ("lane", "", "--naive"),
     "60ms-naive": ("lane", "", f"--naive {FAR}"),
@@ -55,16 +56,17 @@ def python(script, *arguments):
 
 def measure(case, checkout, seed, scratch):
     rule, generate, options = CASES[case]
-    workload, out = scratch / "-".join([rule, str(seed), *generate.split()]), scratch / "out"
+    traffic, oracle = ("lane", "score_oracle.py") if case == "score" else (rule, "oracle.py")
+    workload, out = scratch / "-".join([traffic, *generate.split()]), scratch / "out"
     program, binaries = checkout / "examples" / f"{rule}.bh", checkout / "target" / "release"
     if not workload.exists():
-        python("generate.py", workload, "--rule", rule, "--seed", str(seed), *generate.split())
+        python("generate.py", workload, "--rule", traffic, "--seed", str(seed), *generate.split())
     if options is None:
         return in_the_clear(binaries / "bulkhead", program, workload, scratch / "clear.jsonl")
 
     command = [binaries / "bulkhead-lab", "run", program, workload, "--out", out, *options.split()]
     subprocess.run(command, check=True, stdout=subprocess.DEVNULL, stderr=(scratch / "log").open("w"))
-    python("oracle.py", out / "agreed", out / "results.jsonl")
+    python(oracle, out / "agreed", out / "results.jsonl")
     report = json.loads((out / "report.json").read_text())
     return {
         "result_ms": round(report["close_to_result_ms"]["p99"]),

@@ -78,3 +78,9 @@ fn the_reference_lists_the_whole_library() {
         names.filter(|name| !name.starts_with('_') && !REFERENCE.contains(&format!("`{name}("))).collect();
     assert_eq!(missing, [""; 0]);
 }
+
+#[test]
+fn the_readme_shows_lane_as_it_is() {
+    let (_, _, shown) = blocks(include_str!("../../../../README.md")).next().unwrap();
+    assert!(include_str!("../../../../examples/lane.bh").ends_with(shown));
+}
