@@ -79,8 +79,10 @@ struct Disk {
 /// Our turn to lead.
 struct Lead {
     turn: Turn,
-    /// When we first had a reason to propose.
-    since: Option<Time>,
+    /// When we stop waiting for more entries. If ours came first, the others' are still a hop away.
+    gathering: Option<Time>,
+    /// When we propose even without any.
+    stalled: Option<Time>,
 }
 
 enum Question {
@@ -210,7 +212,7 @@ impl Node {
 
     fn serve(&mut self, call: Call) {
         match call {
-            Call::Propose(turn) => self.lead = Some(Lead { turn, since: None }),
+            Call::Propose(turn) => self.lead = Some(Lead { turn, gathering: None, stalled: None }),
             Call::Verify { place, parent, answer } => self.ask(place, Question::Verify { parent, answer }),
             Call::Certify { place, answer } => self.ask(place, Question::Certify { answer }),
             Call::Entered { view, certificate } => {
@@ -279,18 +281,21 @@ impl Node {
     /// Proposes if we lead and it is time. Otherwise says when it will be.
     fn propose_if_due(&mut self) -> Time {
         self.lead.take_if(|lead| lead.turn.is_over());
-        let Some(Lead { turn, since }) = &mut self.lead else { return Time::NEVER };
+        let Some(Lead { turn, gathering, stalled }) = &mut self.lead else { return Time::NEVER };
         if self.pool.len() == 0 && turn.view.saturating_sub(self.chain.tip().view) <= BARREN_VIEWS_MAX {
-            *since = None;
+            (*gathering, *stalled) = (None, None);
             return Time::NEVER;
         }
-        let (now, patience) = (self.host.now(), self.pace.patience(self.peers.round_trip()));
+        let (now, round_trip) = (self.host.now(), self.peers.round_trip());
         let in_flight = self.chain.in_flight(turn.parent);
-        // Entries come in bunches, so we wait a moment for the rest. An empty block is only for when the
-        // one before it was notarized and has not become final by itself.
-        let wait =
-            if self.pool.has_any_but(&in_flight) { self.config.timing.slack / 12 } else { patience / 2 };
-        let due = *since.insert(since.map_or(now, |since| since.min(now))) + wait;
+        // An empty block is only for when the one before it has not become final by itself.
+        let (due, wait) = match self.pool.submitters_of_any_but(&in_flight)[..] {
+            [] => (stalled, self.pace.patience(round_trip) / 2),
+            [only] if only == self.config.me => (gathering, self.pace.gathering(round_trip) + round_trip / 2),
+            _ => (gathering, self.pace.gathering(round_trip)),
+        };
+        // The second bound is for a clock that was set back.
+        let due = *due.insert(due.unwrap_or(now + wait).min(now + self.pace.patience(round_trip)));
         if now < due {
             return due;
         }

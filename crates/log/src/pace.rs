@@ -107,6 +107,11 @@ impl Pace {
             .saturating_mul(1 << doublings)
     }
 
+    /// Entries come in bunches, so a leader waits this long after the first for the rest.
+    pub fn gathering(&self, round_trip: Duration) -> Duration {
+ self.timing.slack / 12 + round_trip / 16
+}
+
     /// Whether to tick now. If not, when to ask again at the latest.
     pub fn poll(&mut self, outlook: Outlook) -> Result<(), Time> {
         let Outlook { now, has_work, has_block, leader_is_suspect, round_trip } = outlook;

@@ -100,9 +100,9 @@ impl Pool {
         }
     }
 
-    pub fn has_any_but(&self, taken: &BTreeSet<Digest>) -> bool {
-        self.accounts.iter().any(|account| !account.digests.is_subset(taken))
-    }
+    pub fn submitters_of_any_but(&self, taken: &BTreeSet<Digest>) -> Vec<OperatorId> {
+let accounts = self.accounts.iter().zip((0..).map(OperatorId));
+accounts.filter(|(account, _)| !account.digests.is_subset(taken)).map(|(_, operator)| operator).collect() }
 
     /// A block's worth of entries that are not `taken`: one from each account in turn, starting with ours,
     /// so that the largest entry gets in at the latest when its submitter leads.

@@ -43,6 +43,17 @@ fn seven_entries_at_once_take_one_view_and_then_all_is_still() {
 }
 
 #[test]
+fn far_apart_they_still_take_one_view_of_four_hops() {
+    simulate(3, async |cluster| {
+        cluster.world.set_weather(Weather { delay: millis(40)..millis(41), ..Weather::CALM });
+        cluster.world.sleep(millis(3000)).await;
+        let before = cluster.status(0).view;
+        assert!(cluster.order(&ALL).await < 5 * millis(40));
+        assert_eq!(cluster.status(0).tip, before);
+    });
+}
+
+#[test]
 fn two_leaders_that_freeze_as_the_entries_come_cost_a_few_timeouts() {
     simulate(5, async |cluster| {
         let leaders = next_two_leaders(&cluster);
