@@ -109,8 +109,8 @@ impl Pace {
 
     /// Entries come in bunches, so a leader waits this long after the first for the rest.
     pub fn gathering(&self, round_trip: Duration) -> Duration {
- self.timing.slack / 12 + round_trip / 16
-}
+        self.timing.slack / 12 + round_trip / 16
+    }
 
     /// Whether to tick now. If not, when to ask again at the latest.
     pub fn poll(&mut self, outlook: Outlook) -> Result<(), Time> {

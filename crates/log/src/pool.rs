@@ -101,8 +101,12 @@ impl Pool {
     }
 
     pub fn submitters_of_any_but(&self, taken: &BTreeSet<Digest>) -> Vec<OperatorId> {
-let accounts = self.accounts.iter().zip((0..).map(OperatorId));
-accounts.filter(|(account, _)| !account.digests.is_subset(taken)).map(|(_, operator)| operator).collect() }
+        let accounts = self.accounts.iter().zip((0..).map(OperatorId));
+        accounts
+            .filter(|(account, _)| !account.digests.is_subset(taken))
+            .map(|(_, operator)| operator)
+            .collect()
+    }
 
     /// A block's worth of entries that are not `taken`: one from each account in turn, starting with ours,
     /// so that the largest entry gets in at the latest when its submitter leads.
