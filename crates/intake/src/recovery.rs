@@ -10,6 +10,7 @@
 use crate::{BookName, Effect, Intake, Message, Report, TICK, store::Allowance};
 use bulkhead_primitives::OperatorId;
 use bulkhead_protocol::{incarnation::Life, ledger::Ledger};
+use bytes::Bytes;
 use std::{collections::BTreeMap, time::Duration};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -37,6 +38,21 @@ impl Recovery {
 impl Intake {
     pub fn is_recovering(&self) -> bool {
         self.recovery.is_some()
+    }
+
+    /// Takes over the journal of this operator's earlier lives, which were lived on another disk. The caller
+    /// vouches that it has all that they promised, so we no longer know of anything that we lack.
+    pub fn inherit(&mut self, journal: &[Bytes], grace: Option<Duration>, ledger: &Ledger) {
+        let Some(recovery) = self.recovery.as_mut().filter(|it| it.start == Start::Rebuilding) else { return };
+        let Ok(earlier) = Self::open(self.desk.clone(), Start::Fresh, journal, ledger) else { return };
+        recovery.start = Start::Restarted { grace };
+        for (place, sheet) in (0..).zip(earlier.store.sheets()) {
+            let ours = self.keep(sheet.clone());
+            if earlier.book.members.contains(place) && !self.book.members.contains(ours) {
+                self.book.push(ours, self.store.at(ours));
+            }
+        }
+        self.advance(ledger);
     }
 
     pub(crate) fn ask_for_reports(&mut self, ledger: &Ledger) {

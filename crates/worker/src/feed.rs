@@ -101,6 +101,8 @@ pub struct Follower {
     height: u64,
     /// `None` for a shard that this process has served and let go.
     shards: BTreeMap<(DeploymentId, u16), Option<Task>>,
+    /// For each shard that is a sibling's.
+    bequests: BTreeMap<(DeploymentId, u16), Task>,
 }
 
 impl Follower {
@@ -137,7 +139,7 @@ impl Follower {
             counters: Default::default(),
             failures: failed,
         });
-        (worker.clone(), Self { worker, subscription, failures, height, shards: BTreeMap::new() })
+        (worker.clone(), Self { worker, subscription, failures, height, shards: BTreeMap::new(), bequests: BTreeMap::new() })
     }
 
     pub async fn follow(mut self) -> Result<Infallible, Error> {
@@ -171,6 +173,8 @@ impl Follower {
                     worker.posts.lock().remove(&(deployment, index));
                     worker.report_serving();
                 }
+                let bequeath = || worker.spawn_vital(shard::bequeath(worker.clone(), deployment, index));
+                self.bequests.entry((deployment, index)).or_insert_with(bequeath);
             }
             Feed::Published(publication) => {
                 let shard = publication.cleared.shard;
@@ -227,6 +231,7 @@ impl Follower {
             Some(None) => Served::Perhaps,
             None => served,
         };
+        self.bequests.remove(&(deployment, index));
         let task = self.worker.spawn_vital(shard::serve(self.worker.clone(), deployment, index, served));
         self.shards.insert((deployment, index), Some(task));
     }

@@ -21,6 +21,8 @@ pub enum Greeting {
     Joint { deployment: DeploymentId, index: u16 },
     /// From another worker of this operator. Each frame after it, both ways, is a [`Relayed`].
     Sibling,
+    /// From a sibling that served this shard before, and offers its journals.
+    Bequest { deployment: DeploymentId, index: u16 },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

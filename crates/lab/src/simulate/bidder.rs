@@ -54,7 +54,10 @@ impl Bidder {
     /// Ends once the last window has been read and every sheet has a fate.
     pub async fn run(self: Arc<Self>, host: Host, cluster: Cluster, history: &History) -> Result<(), Error> {
         let client = self.start(&host, cluster, history).await?;
+        // A client that has marked nothing as read leaves it to its user to say from where results are wanted.
+        let is_unread = |window: &Window| !history.facts().results.contains_key(&(*window, self.party));
         let unread = client.first_unread().unwrap_or(Window::first(self.exchange.id));
+        let unread = self.exchange.windows().find(is_unread).map_or(unread, |first| first.min(unread));
         // A crash can fall between a sheet's sync and our hearing of it.
         for round in unread.round..self.exchange.workload.rounds {
             client.sheets(round).await?.into_iter().for_each(|progress| history.sent(progress.sheet));

@@ -15,7 +15,7 @@ use bulkhead_simulator::{DiskImage, Machine, Weather};
 use futures::{StreamExt, stream::FuturesUnordered};
 use rand::{
     RngExt,
-    seq::{IndexedRandom, IteratorRandom},
+    seq::{IndexedRandom, IteratorRandom, SliceRandom},
 };
 use std::{
     cell::RefCell,
@@ -52,10 +52,12 @@ pub enum Fault {
     LongOutage,
     /// An administrator moves every shard off a worker.
     Drain,
+    /// One operator after another loses its workers' disks, each as soon as the last has rejoined.
+    RollingWipe,
 }
 
 impl Fault {
-    pub const ALL: [Self; 15] = [
+    pub const ALL: [Self; 16] = [
         Self::Crash,
         Self::PowerCut,
         Self::Death,
@@ -71,11 +73,16 @@ impl Fault {
         Self::Storm,
         Self::LongOutage,
         Self::Drain,
+        Self::RollingWipe,
     ];
 
     /// No simulation with a lower seed draws it.
     pub fn first_seed(self) -> u64 {
-        if matches!(self, Self::LongOutage | Self::Drain) { 1_000 } else { 0 }
+        match self {
+            Self::LongOutage | Self::Drain => 1_000,
+            Self::RollingWipe => 4_000,
+            _ => 0,
+        }
     }
 }
 
@@ -110,6 +117,11 @@ impl<'a> Saboteur<'a> {
         let mut state = self.state.borrow_mut();
         state.end = closes.iter().max().map(|last| *last + Duration::from_secs(1));
         state.closes = closes;
+    }
+
+    /// No fault starts after this. `None` until the closes are known.
+    pub fn end(&self) -> Option<Time> {
+        self.state.borrow().end
     }
 
     /// The operators that neither cheat, nor are dead, nor may have lost data without knowing.
@@ -168,6 +180,7 @@ impl<'a> Saboteur<'a> {
                 return self.restart(fault, &victims, LONG_OUTAGE + span, random).await;
             }
             Fault::LongOutage => return None,
+            Fault::RollingWipe => return self.wipe_in_turn(random).await,
             Fault::Drain => return self.drain(&victims, span).await,
             Fault::Pause => {
                 self.seize(&victims)?;
@@ -278,7 +291,7 @@ impl<'a> Saboteur<'a> {
         let mut victims = victims.to_vec();
         victims.retain(|member| self.may_suffer(member, fault));
         let (operators, grace) = (operators_of(&victims), cluster.scenario.policy.grace);
-        let is_faulty = !grace || matches!(fault, Fault::Death | Fault::OldDisk | Fault::EmptyDisk);
+        let is_faulty = !grace || matches!(fault, Fault::Death | Fault::OldDisk | Fault::EmptyDisk | Fault::RollingWipe);
         if victims.is_empty() || (is_faulty && !self.make_faulty(&operators)) {
             return None;
         }
@@ -287,7 +300,7 @@ impl<'a> Saboteur<'a> {
         let age = random.random_range(0..4);
         let harm = |machine: &Machine| match fault {
             Fault::FullDisk => machine.set_disk_full(true),
-            Fault::EmptyDisk => machine.wipe(),
+            Fault::EmptyDisk | Fault::RollingWipe => machine.wipe(),
             Fault::OldDisk => machine.restore(&self.backup(machine, age)),
             _ => machine.crash(),
         };
@@ -303,6 +316,16 @@ impl<'a> Saboteur<'a> {
             self.state.borrow_mut().faulty_for_good.extend(operators);
         } else if is_faulty {
             self.await_rejoining(operators).await;
+        }
+        Some(())
+    }
+
+    async fn wipe_in_turn(&self, random: &mut Rng) -> Option<()> {
+        let mut operators = self.sound_operators();
+        operators.shuffle(random);
+        for operator in operators {
+            let workers: Vec<_> = self.cluster.nodes_of(operator).skip(1).map(Member::Node).collect();
+            self.restart(Fault::RollingWipe, &workers, some_millis(1, 32, random), random).await?;
         }
         Some(())
     }

@@ -33,8 +33,8 @@ use std::{collections::BTreeMap, time::Duration};
 
 /// How long faults go on if they keep the programs from ever being deployed.
 const FOUNDING_TROUBLE_MAX: Duration = Duration::from_secs(30);
-/// How long all may take. Faults have ended by half of this.
-const TIME_MAX: Duration = Duration::from_secs(360);
+/// How long all may take after the last window was to close. Faults have ended within a quarter of this.
+const OVERTIME_MAX: Duration = Duration::from_secs(180);
 const INSPECTION_TIME_MAX: Duration = Duration::from_secs(120);
 
 /// What came of a seed that kept every promise.
@@ -86,9 +86,16 @@ async fn play(cluster: &Cluster) -> Result<()> {
         }
         anyhow::Ok(())
     };
-    match host.timeout(TIME_MAX, trade).await {
-        Some(outcome) => outcome?,
-        None => return Err(stuck(cluster).await),
+    let overdue = async {
+        let start = host.now();
+        while host.now() < saboteur.end().unwrap_or(start) + OVERTIME_MAX {
+            host.sleep(Duration::from_secs(1)).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        outcome = trade => outcome?,
+        () = overdue => return Err(stuck(cluster).await),
     }
     let witness = *saboteur.sound_operators().choose(&mut host.rng()).context("no operator is sound")?;
     let inspected = host.timeout(INSPECTION_TIME_MAX, inspect(cluster, witness)).await;

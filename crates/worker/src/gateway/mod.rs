@@ -75,6 +75,11 @@ async fn greet(gateway: Arc<Gateway>, operator: OperatorId, incoming: Incoming) 
     let frame = worker.host.timeout(GREETING_TIME, link.receiver.recv()).await.flatten();
     match (frame.and_then(|frame| codec::decode(&frame).ok()), operator == worker.me) {
         (Some(Greeting::Sibling), true) => relay::attend(&gateway, link).await,
+        (Some(Greeting::Bequest { deployment, index }), true) => {
+            if let Some(post) = worker.post(deployment, index) {
+                worker.host.timeout(GREETING_TIME, post.inherit(link)).await;
+            }
+        }
         (Some(Greeting::Counterpart { deployment, index }), false) => {
             if let Some(post) = worker.post(deployment, index) {
                 post.counterparts.adopt(operator, link);

@@ -41,9 +41,9 @@ pub fn record_journal(shard: Shard) -> String {
     format!("record-{shard}")
 }
 
-/// The inverse of [`record_journal`].
-fn recorded_shard(journal: &str) -> Option<Shard> {
-    let [deployment, round, stage, index] = *journal.strip_prefix("record-d")?.split('-').collect::<Vec<_>>()
+/// The inverse of [`intake_journal`] or [`record_journal`], by `kind`.
+pub fn shard_named(journal: &str, kind: &str) -> Option<Shard> {
+    let [deployment, round, stage, index] = *journal.strip_prefix(kind)?.strip_prefix("-d")?.split('-').collect::<Vec<_>>()
     else {
         return None;
     };
@@ -116,7 +116,7 @@ struct Watcher {
 impl Archive {
     pub async fn open(host: &Host, deployment: DeploymentId, index: u16) -> Result<(Self, Queues), Error> {
         let journals: BTreeSet<String> = host.journals().await?.into_iter().collect();
-        let stored = (journals.iter().filter_map(|journal| recorded_shard(journal)))
+        let stored = (journals.iter().filter_map(|journal| shard_named(journal, "record")))
             .filter(|shard| (shard.window.deployment, shard.index) == (deployment, index))
             .filter(|shard| !journals.contains(&intake_journal(*shard)))
             .map(|shard| shard.window);
@@ -263,7 +263,7 @@ mod tests {
     #[test]
     fn a_journals_name_says_which_shard_it_records() {
         let shard = Window { deployment: 12, round: 345, stage: 6 }.shard(78);
-        assert_eq!(recorded_shard(&record_journal(shard)), Some(shard));
-        assert_eq!(recorded_shard(&intake_journal(shard)), None);
+        assert_eq!(shard_named(&record_journal(shard), "record"), Some(shard));
+        assert_eq!(shard_named(&intake_journal(shard), "record"), None);
     }
 }

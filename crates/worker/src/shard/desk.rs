@@ -31,6 +31,8 @@ pub enum Mail {
     Sheets(Arc<Account>, Vec<InspectedSheet>, Room),
     MySheets(Arc<Account>),
     Peer(OperatorId, Message, Room),
+    /// The journal that a sibling kept of this window, before the shard moved here.
+    Inherit(Vec<Bytes>),
     Close,
     /// The window's record is stored, so its journal can go.
     Finish,
@@ -159,6 +161,7 @@ impl Clerk {
             }
             Mail::MySheets(_) => {}
             Mail::Peer(from, message, _room) => self.intake.receive(from, message, ledger, &mut self.random),
+            Mail::Inherit(journal) => self.intake.inherit(&journal, self.live.post.worker.config.grace, ledger),
             Mail::Close => self.intake.close(ledger),
             Mail::Finish => self.finished = true,
         }

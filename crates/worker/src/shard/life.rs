@@ -21,24 +21,57 @@ const RETRY: Duration = Duration::from_millis(300);
 
 #[derive(Serialize, Deserialize)]
 enum Note {
-    Whole(bool),
+    Whole,
     Announced([u8; 16]),
+    Missed([u8; 16]),
 }
+
+/// The nonce of the latest life that was lived on another disk. The first life has none.
+pub type Gap = Option<[u8; 16]>;
 
 pub struct Mark {
     journal: Journal,
     whole: bool,
     nonces: Vec<[u8; 16]>,
+    gap: Gap,
+}
+
+fn journal_name(deployment: DeploymentId, index: u16) -> String {
+    format!("mark-d{deployment}-{index}")
 }
 
 impl Mark {
+    async fn open(worker: &Worker, deployment: DeploymentId, index: u16) -> Result<Self, Error> {
+        let (journal, records) = worker.host.open_journal(&journal_name(deployment, index)).await?;
+        let mut mark = Self { journal, whole: false, nonces: Vec::new(), gap: None };
+        records.iter().filter_map(|record| codec::decode(record).ok()).for_each(|note| mark.read(note));
+        Ok(mark)
+    }
+
+    /// The mark of a shard that this worker does not serve now, if it ever did.
+    pub async fn left_behind(worker: &Worker, deployment: DeploymentId, index: u16) -> Result<Option<Self>, Error> {
+        match worker.host.journals().await?.contains(&journal_name(deployment, index)) {
+            true => Self::open(worker, deployment, index).await.map(Some),
+            false => Ok(None),
+        }
+    }
+
+    pub fn gap(&self) -> Gap {
+        self.gap
+    }
+
+    /// Whether this disk has all that was promised up to the end of that life.
+    pub fn has_seen(&self, gap: Gap) -> bool {
+        self.whole && gap.is_none_or(|nonce| self.nonces.contains(&nonce))
+    }
+
     pub fn is_whole(&self) -> bool {
         self.whole
     }
 
     pub async fn set_whole(mut self) -> Result<(), Error> {
         if !self.whole {
-            self.write(Note::Whole(true));
+            self.write(Note::Whole);
             self.journal.sync().await?;
         }
         Ok(())
@@ -51,7 +84,8 @@ impl Mark {
 
     fn read(&mut self, note: Note) {
         match note {
-            Note::Whole(whole) => self.whole = whole,
+            Note::Whole => self.whole = true,
+            Note::Missed(nonce) => (self.whole, self.gap) = (false, Some(nonce)),
             Note::Announced(nonce) => self.nonces.push(nonce),
         }
     }
@@ -64,14 +98,12 @@ pub async fn begin(
     index: u16,
     served: Served,
 ) -> Result<(Mark, Life), Error> {
-    let (journal, records) = worker.host.open_journal(&format!("mark-d{deployment}-{index}")).await?;
-    let mut mark = Mark { journal, whole: false, nonces: Vec::new() };
-    records.iter().filter_map(|record| codec::decode(record).ok()).for_each(|note| mark.read(note));
-
+    let mut mark = Mark::open(worker, deployment, index).await?;
+    let is_new = !mark.whole && mark.nonces.is_empty();
     let scope = Scope::Shard { deployment, index };
     let latest = || worker.view().ledger.incarnation(scope, worker.me).map(|signed| signed.statement.clone());
-    if served != Served::Perhaps && records.is_empty() && latest().is_none() {
-        mark.write(Note::Whole(true));
+    if served != Served::Perhaps && is_new && latest().is_none() {
+        mark.write(Note::Whole);
         if served == Served::Never {
             mark.journal.sync().await?;
             return Ok((mark, 0));
@@ -79,8 +111,8 @@ pub async fn begin(
     }
     loop {
         let before = latest();
-        if before.as_ref().is_some_and(|before| !mark.nonces.contains(&before.nonce)) {
-            mark.write(Note::Whole(false));
+        if let Some(missed) = before.as_ref().filter(|before| !mark.nonces.contains(&before.nonce)) {
+            mark.write(Note::Missed(missed.nonce));
         }
         let life = before.map_or(1, |before| before.life + 1);
         let mine = Incarnation { scope, life, nonce: worker.host.rng().random() };

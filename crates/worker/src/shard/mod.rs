@@ -8,6 +8,7 @@ mod archive;
 mod checks;
 mod clearing;
 mod desk;
+mod inheritance;
 mod librarian;
 mod life;
 mod peers;
@@ -15,6 +16,8 @@ mod pool;
 mod results;
 mod table;
 mod window;
+
+pub use inheritance::bequeath;
 
 use crate::{
     Error,
@@ -39,7 +42,9 @@ use bulkhead_protocol::{
     sheet::{Refusal, Sheet},
 };
 use desk::Mail;
+use inheritance::Need;
 use librarian::Query;
+use parking_lot::Mutex;
 use life::Mark;
 use std::{
     collections::BTreeMap,
@@ -67,6 +72,7 @@ pub struct Post {
     archive: Archive,
     downloads: adoption::Downloads,
     serving: AtomicBool,
+    need: Mutex<Need>,
 }
 
 /// Serves a shard until the task is dropped.
@@ -120,6 +126,7 @@ impl Post {
             archive,
             downloads: Default::default(),
             serving: AtomicBool::new(false),
+            need: Mutex::default(),
         });
         worker.posts.lock().insert((deployment, index), Arc::downgrade(&post));
 
@@ -158,6 +165,7 @@ impl Post {
                 next = next.next(self.program.form.stages);
             }
             if let Some(mark) = mark.take() {
+                *self.need.lock() = if mark.is_whole() { Need::Nothing } else { Need::DiskThatSaw(mark.gap()) };
                 tasks.keep(worker.spawn_vital(self.clone().rejoin(mark)));
             }
             view = worker.view_after(&view).await;
@@ -171,6 +179,7 @@ impl Post {
             mailbox.progress.until(|progress| progress.recovered).await;
         }
         mark.set_whole().await?;
+        *self.need.lock() = Need::Nothing;
         self.archive.complete().await;
         tracing::info!(deployment = self.deployment, index = self.index, "serving a shard");
         self.serving.store(true, Ordering::Relaxed);
