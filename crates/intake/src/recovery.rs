@@ -43,7 +43,9 @@ impl Intake {
     /// Takes over the journal of this operator's earlier lives, which were lived on another disk. The caller
     /// vouches that it has all that they promised, so we no longer know of anything that we lack.
     pub fn inherit(&mut self, journal: &[Bytes], grace: Option<Duration>, ledger: &Ledger) {
-        let Some(recovery) = self.recovery.as_mut().filter(|it| it.start == Start::Rebuilding) else { return };
+        let Some(recovery) = self.recovery.as_mut().filter(|it| it.start == Start::Rebuilding) else {
+            return;
+        };
         let Ok(earlier) = Self::open(self.desk.clone(), Start::Fresh, journal, ledger) else { return };
         recovery.start = Start::Restarted { grace };
         for (place, sheet) in (0..).zip(earlier.store.sheets()) {

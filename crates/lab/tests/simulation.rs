@@ -43,6 +43,25 @@ fn a_shard_that_was_never_served_needs_no_rebuilding() {
     passes([266, 497]);
 }
 
+/// A disk that was lost halfway through the first ceremony stopped it for good.
+#[test]
+fn the_first_ceremony_outlasts_a_lost_disk() {
+    passes([501, 621, 1_456]);
+}
+
+/// A shard moved off a worker while as many operators were faulty as may be, and could never rebuild.
+#[test]
+fn a_move_is_not_a_lost_disk() {
+    passes([2_228, 3_078]);
+}
+
+/// The simulation's own mistakes: its bidders skipped windows after a restart, and its deadline could fall
+/// before the faults had ended.
+#[test]
+fn bidders_read_every_window_however_long_the_faults_last() {
+    passes([2_005, 2_967, 3_068]);
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     let run = || simulate(24, Size::Small).unwrap();

@@ -139,7 +139,17 @@ impl Follower {
             counters: Default::default(),
             failures: failed,
         });
-        (worker.clone(), Self { worker, subscription, failures, height, shards: BTreeMap::new(), bequests: BTreeMap::new() })
+        (
+            worker.clone(),
+            Self {
+                worker,
+                subscription,
+                failures,
+                height,
+                shards: BTreeMap::new(),
+                bequests: BTreeMap::new(),
+            },
+        )
     }
 
     pub async fn follow(mut self) -> Result<Infallible, Error> {

@@ -291,7 +291,8 @@ impl<'a> Saboteur<'a> {
         let mut victims = victims.to_vec();
         victims.retain(|member| self.may_suffer(member, fault));
         let (operators, grace) = (operators_of(&victims), cluster.scenario.policy.grace);
-        let is_faulty = !grace || matches!(fault, Fault::Death | Fault::OldDisk | Fault::EmptyDisk | Fault::RollingWipe);
+        let is_faulty =
+            !grace || matches!(fault, Fault::Death | Fault::OldDisk | Fault::EmptyDisk | Fault::RollingWipe);
         if victims.is_empty() || (is_faulty && !self.make_faulty(&operators)) {
             return None;
         }

@@ -43,7 +43,8 @@ pub fn record_journal(shard: Shard) -> String {
 
 /// The inverse of [`intake_journal`] or [`record_journal`], by `kind`.
 pub fn shard_named(journal: &str, kind: &str) -> Option<Shard> {
-    let [deployment, round, stage, index] = *journal.strip_prefix(kind)?.strip_prefix("-d")?.split('-').collect::<Vec<_>>()
+    let [deployment, round, stage, index] =
+        *journal.strip_prefix(kind)?.strip_prefix("-d")?.split('-').collect::<Vec<_>>()
     else {
         return None;
     };

@@ -161,7 +161,9 @@ impl Clerk {
             }
             Mail::MySheets(_) => {}
             Mail::Peer(from, message, _room) => self.intake.receive(from, message, ledger, &mut self.random),
-            Mail::Inherit(journal) => self.intake.inherit(&journal, self.live.post.worker.config.grace, ledger),
+            Mail::Inherit(journal) => {
+                self.intake.inherit(&journal, self.live.post.worker.config.grace, ledger)
+            }
             Mail::Close => self.intake.close(ledger),
             Mail::Finish => self.finished = true,
         }

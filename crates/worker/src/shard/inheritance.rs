@@ -80,7 +80,12 @@ impl Post {
         link.sender.send(codec::encode(&need));
         link.receiver.limit_frames(SIBLING_LIMITS.frame_bytes);
         let mut estate: Estate = codec::decode(&link.receiver.recv().await?).ok()?;
-        tracing::info!(path = "shard-inherited", deployment = self.deployment, index = self.index, "took over a disk");
+        tracing::info!(
+            path = "shard-inherited",
+            deployment = self.deployment,
+            index = self.index,
+            "took over a disk"
+        );
         // Where the sibling has no journal it promised nothing, or the window is published.
         for (window, mailbox) in self.live.read(Clone::clone) {
             mailbox.desk.send(Mail::Inherit(estate.remove(&window).unwrap_or_default())).await.ok();

@@ -49,7 +49,11 @@ impl Mark {
     }
 
     /// The mark of a shard that this worker does not serve now, if it ever did.
-    pub async fn left_behind(worker: &Worker, deployment: DeploymentId, index: u16) -> Result<Option<Self>, Error> {
+    pub async fn left_behind(
+        worker: &Worker,
+        deployment: DeploymentId,
+        index: u16,
+    ) -> Result<Option<Self>, Error> {
         match worker.host.journals().await?.contains(&journal_name(deployment, index)) {
             true => Self::open(worker, deployment, index).await.map(Some),
             false => Ok(None),

@@ -44,8 +44,8 @@ use bulkhead_protocol::{
 use desk::Mail;
 use inheritance::Need;
 use librarian::Query;
-use parking_lot::Mutex;
 use life::Mark;
+use parking_lot::Mutex;
 use std::{
     collections::BTreeMap,
     sync::{
@@ -165,7 +165,8 @@ impl Post {
                 next = next.next(self.program.form.stages);
             }
             if let Some(mark) = mark.take() {
-                *self.need.lock() = if mark.is_whole() { Need::Nothing } else { Need::DiskThatSaw(mark.gap()) };
+                *self.need.lock() =
+                    if mark.is_whole() { Need::Nothing } else { Need::DiskThatSaw(mark.gap()) };
                 tasks.keep(worker.spawn_vital(self.clone().rejoin(mark)));
             }
             view = worker.view_after(&view).await;
