@@ -6,7 +6,7 @@
 use bulkhead_compiler::compile;
 use bulkhead_engine::Engine;
 use bulkhead_language::{Diagnostic, Source, interface, scalar::Scalar};
-use bulkhead_primitives::codec;
+use bulkhead_primitives::{Party, codec};
 use bulkhead_protocol::{
     form::{Form, Giver, InputForm},
     motion::Program,
@@ -51,7 +51,8 @@ pub fn load(program: &Program) -> Result<Engine, Error> {
 fn form(engine: &Engine) -> Form {
     let interface = engine.program().interface();
     let giver = |giver: &interface::Giver| match *giver {
-        interface::Giver::Role(role) => Giver::Role(role),
+        interface::Giver::Role(role) if interface.roles[usize::from(role)].family => Giver::Role(role),
+        interface::Giver::Role(role) => Giver::Only(Party { role, number: 0 }),
         interface::Giver::Parameter(word) => Giver::Parameter(word),
     };
     let input = |(index, input): (usize, &interface::Input)| InputForm {
@@ -67,5 +68,21 @@ fn form(engine: &Engine) -> Form {
         parameters: parameters.len(),
         party_words: (0..parameters.len()).filter(|word| parameters[*word].scalar == Scalar::Party).collect(),
         inputs: interface.inputs.iter().enumerate().map(input).collect(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Two bids for such an input could not be cleared, and the deployment would stop for good.
+    #[test]
+    fn a_role_of_one_takes_bids_from_its_first_member_alone() {
+        let source = include_str!("../../../examples/viaduct/rochambeau.bh");
+        let engine = Engine::new(Arc::new(compile(source, Default::default()).unwrap()));
+        for input in form(&engine).inputs {
+            let givers = (0..4).flat_map(|role| (0..2).map(move |number| Party { role, number }));
+            assert_eq!(givers.filter(|party| input.may_come_from(*party, &[])).count(), 1);
+        }
     }
 }

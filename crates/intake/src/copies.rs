@@ -19,7 +19,7 @@ use bulkhead_protocol::{
     sheet::{InspectedSheet, Sheet, SheetId},
 };
 use rand_core::CryptoRng;
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
 
 const PAGE_IDS: usize = 8192;
 /// How far a list may run ahead of the sheets that we have for it.
@@ -62,8 +62,11 @@ struct Search {
 
 #[derive(Default)]
 struct Peer {
-    asked_for: HashSet<SheetId>,
+    /// With each, whether it is under a seal in the log. Those we must have, so they count against nobody.
+    asked_for: HashMap<SheetId, bool>,
     fetched: Usage,
+    /// No honest peer passes on a bad signature, and each costs us more to check than it cost to make.
+    has_forged: bool,
     served_bytes: u64,
     /// The length of the book that it kept in the life before this one.
     previous_life: Option<(BookName, usize)>,
@@ -334,21 +337,27 @@ impl Intake {
         ledger: &Ledger,
         random: &mut impl CryptoRng,
     ) {
-        let asked_for = &mut self.copies.peers.entry(from).or_default().asked_for;
-        let wanted = (sheets.into_iter().take(FETCH_SHEETS))
+        let peer = self.copies.peers.entry(from).or_default();
+        if peer.has_forged {
+            return;
+        }
+        let (wanted, sealed): (Vec<_>, Vec<_>) = (sheets.into_iter().take(FETCH_SHEETS))
             .filter(|sheet| sheet.header.shard == self.desk.shard)
             .filter_map(|sheet| sheet.inspect(ledger).ok())
-            .filter(|sheet| asked_for.remove(&sheet.id()) && self.store.place(&sheet.id()).is_none());
+            .filter_map(|sheet| peer.asked_for.remove(&sheet.id()).map(|is_sealed| (sheet, is_sealed)))
+            .filter(|(sheet, _)| self.store.place(&sheet.id()).is_none())
+            .unzip();
         let sheets_before = self.store.sheets().len();
-        for sheet in InspectedSheet::verify_all(wanted.collect(), random).into_iter().flatten() {
-            let fetched = &mut self.copies.peers.entry(from).or_default().fetched;
-            let is_next_under_a_seal =
-                |copy: &Copy| copy.logged && copy.ids.get(copy.places.len()) == Some(&sheet.id());
-            if fetched.has_room(&sheet, Allowance::Fetches, ledger)
-                || self.copies.books.values().any(is_next_under_a_seal)
-            {
-                fetched.add(&sheet);
-                self.keep(sheet);
+        for (verdict, is_sealed) in InspectedSheet::verify_all(wanted, random).into_iter().zip(sealed) {
+            let peer = self.copies.peers.entry(from).or_default();
+            match verdict {
+                Err(_) => peer.has_forged = true,
+                Ok(sheet) if is_sealed => drop(self.keep(sheet)),
+                Ok(sheet) if peer.fetched.has_room(&sheet, Allowance::Fetches, ledger) => {
+                    peer.fetched.add(&sheet);
+                    self.keep(sheet);
+                }
+                Ok(_) => {}
             }
         }
         // A copy whose request has been answered, by whomever, may ask for more at once.
@@ -377,7 +386,7 @@ impl Intake {
                 if asked_for.len() > MAX_LEAD_IDS {
                     asked_for.clear();
                 }
-                asked_for.extend(&ids);
+                ids.iter().for_each(|id| *asked_for.entry(*id).or_default() |= copy.logged);
                 requests.push((source, Message::WantSheets(ids.clone())));
             }
         }

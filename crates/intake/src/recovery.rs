@@ -17,7 +17,7 @@ use std::{collections::BTreeMap, time::Duration};
 pub enum Start {
     /// The window opened during this life, so no earlier one can have promised anything.
     Fresh,
-    /// The disk seems whole. After `grace`, four peers will do instead of five, unless one of them shows
+    /// The disk seems whole. After `grace`, four peers will do instead of five, unless t + 1 of them say
     /// that the disk is old. If it is old all the same, this operator is one of the two that may be faulty.
     Restarted { grace: Option<Duration> },
     /// The disk is known to lack something.
@@ -129,8 +129,9 @@ impl Intake {
         let waited = TICK.saturating_mul(self.ticks.try_into().unwrap_or(u32::MAX));
         let is_grace_over =
             matches!(recovery.start, Start::Restarted { grace: Some(grace) } if waited >= grace);
-        let is_disk_old =
-            recovery.reports.values().any(|report| report.your_sheets as usize > self.book.len());
+        // Pages are not signed, so this is hearsay. If one peer's word did, two cheaters could keep us out for good.
+        let knows_more = |report: &&Report| report.your_sheets as usize > self.book.len();
+        let is_disk_old = recovery.reports.values().filter(knows_more).count() >= committee.witnesses();
 
         if self.is_fixed(ledger) {
             Some("intake-from-seals")

@@ -29,7 +29,8 @@ pub struct AgreedSet {
 pub(crate) struct Sealing {
     pub closed: bool,
     own: Option<Signed<Seal>>,
-    holds: BTreeMap<OperatorId, Signed<Hold>>,
+    /// Each peer's latest, oldest first.
+    holds: Vec<Signed<Hold>>,
     claims: BTreeMap<OperatorId, Claim>,
     /// The agreed set of this shard, once it is fixed and all here.
     pub counted: Option<Places>,
@@ -79,10 +80,12 @@ impl Intake {
         let Some(own) = &self.sealing.own else { return };
         let expected =
             Hold { author: self.desk.me, seal: own.statement, life: self.book_of(from, ledger).life };
-        let is_needed = self.held_seal(ledger).is_none() && self.sealing.holds.get(&from) != Some(&hold);
-        if is_needed && hold.signer == from && hold.statement == expected && hold.verify(ledger.roster()) {
-            self.sealing.holds.insert(from, hold);
-            self.effects.extend(self.held_seal(ledger).map(Effect::ToLog));
+        let is_new = !self.sealing.holds.iter().any(|had| had.signer == from && had.statement == expected);
+        if is_new && hold.signer == from && hold.statement == expected && hold.verify(ledger.roster()) {
+            let was_held = self.held_seal(ledger).is_some();
+            self.sealing.holds.retain(|had| had.signer != from);
+            self.sealing.holds.push(hold);
+            self.effects.extend(self.held_seal(ledger).filter(|_| !was_held).map(Effect::ToLog));
         }
     }
 
@@ -136,10 +139,13 @@ impl Intake {
         self.effects.extend(self.held_seal(ledger).map(Effect::ToLog));
     }
 
+    /// Takes the holds that have stood longest. A cheater can void its own by restarting before the log has
+    /// ordered the seal, but its next one then comes after the honest ones.
     fn held_seal(&self, ledger: &Ledger) -> Option<HeldSeal> {
         let needed = ledger.roster().committee().quorum() - 1;
         let is_current = |hold: &&Signed<Hold>| hold.statement.life == self.book_of(hold.signer, ledger).life;
-        let holds: Vec<_> = self.sealing.holds.values().filter(is_current).take(needed).cloned().collect();
+        let mut holds: Vec<_> = self.sealing.holds.iter().filter(is_current).take(needed).cloned().collect();
+        holds.sort_unstable_by_key(|hold| hold.signer);
         self.sealing.own.clone().filter(|_| holds.len() == needed).map(|seal| HeldSeal { seal, holds })
     }
 

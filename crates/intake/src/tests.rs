@@ -6,7 +6,7 @@ use bulkhead_protocol::{
     fixtures::{self, party},
     ledger::Entry,
     receipt::Tally,
-    seal::{Extent, Seal},
+    seal::{Extent, Hold, Seal},
     sheet::{InspectedSheet, Refusal, Sheet},
 };
 use rand::{RngExt, SeedableRng, rngs::StdRng};
@@ -353,4 +353,80 @@ fn every_saved_sheet_is_agreed_whatever_happens() {
         saved_in_all += saved.len();
     }
     assert!(saved_in_all > 100);
+}
+
+#[test]
+fn two_cheaters_cannot_deny_a_current_disk_its_grace() {
+    let mut bench = Bench::new(0);
+    (bench.nodes[5].is_up, bench.nodes[6].is_up) = (false, false);
+    bench.submit(&bench.sheet(0, 1), 0..5);
+    bench.wait(1);
+    bench.restart(0, usize::MAX, Start::Restarted { grace: Some(10 * TICK) });
+    let slander = Report { your_life: 1, my_life: 0, my_sheets: u32::MAX, rebuilding: false, your_sheets: 2 };
+    for cheater in [5, 6] {
+        bench.in_flight.push((OperatorId(cheater), OperatorId(0), Message::Report(slander)));
+    }
+    bench.wait(60);
+    assert!(!bench.nodes[0].intake.is_recovering());
+}
+
+/// Operators 0 and 1 are always first with their holds, and restart before the log has ordered the seal.
+#[test]
+fn holders_that_keep_restarting_cannot_keep_a_seal_out_of_the_log() {
+    let Bench { mut ledger, mut nodes, mut random, .. } = Bench::new(0);
+    let (author, intake) = (OperatorId(6), &mut nodes[6].intake);
+    let seal = Seal { shard: SHARD, life: 0, book: Extent::of(&[]) };
+    intake.close(&ledger);
+    for _ in 0..5 {
+        for holder in (0..6).map(OperatorId) {
+            let hold = Hold { author, seal, life: ledger.life(Scope::of(SHARD), holder) };
+            intake.receive(holder, Message::Held(fixtures::sign(&ledger, holder, hold)), &ledger, &mut random);
+        }
+        (0..RETRY_TICKS).for_each(|_| intake.tick(&ledger));
+        for cheater in [0, 1].map(OperatorId) {
+            ledger.apply(&fixtures::restart(&ledger, SHARD, cheater)).unwrap();
+        }
+        for effect in intake.effects() {
+            if let Effect::ToLog(held) = effect {
+                ledger.apply(&Entry::Seal(held)).ok();
+            }
+        }
+        intake.ledger_changed(&ledger);
+    }
+    assert_eq!(ledger.seals(SHARD).len(), 1);
+}
+
+#[test]
+fn a_peer_that_has_sent_a_forged_sheet_gets_no_more_checked() {
+    let mut bench = Bench::new(0);
+    let (honest, mut forged) = (bench.sheet(0, 1), bench.sheet(1, 1));
+    forged.signature = honest.signature;
+    assert!(!is_held(&mut bench, vec![forged]));
+
+    bench.restart(0, 0, RESTARTED);
+    let (book, ids) = (BookName { author: OperatorId(0), life: 1 }, vec![bench.id(&honest)]);
+    for message in [Message::Page { book, start: 0, ids, sheets: 1 }, Message::Sheets(vec![honest])] {
+        bench.nodes[1].intake.receive(book.author, message, &bench.ledger, &mut bench.random);
+    }
+    assert!(bench.nodes[1].intake.sheets().is_empty());
+}
+
+/// Four books in the log, each full of one party's sheets, all come from operator 0. So must its own.
+#[test]
+fn what_a_peer_serves_of_sealed_books_does_not_use_up_its_allowance() {
+    let mut bench = Bench::new(0);
+    let full_book = |first: u64| (0..7 * 20).map(|version| bench.sheet(0, 1000 * first + version)).collect();
+    let books: Vec<Vec<Sheet>> = (2..6).map(full_book).collect();
+    for (author, sheets) in (2..).map(OperatorId).zip(books) {
+        let ids: Vec<_> = sheets.iter().map(|sheet| bench.id(sheet)).collect();
+        let extent = Extent::of(&ids);
+        bench.log(&Entry::Seal(fixtures::held_book(&bench.ledger, SHARD, author, extent)));
+        let page = Message::Page { book: BookName { author, life: 0 }, start: 0, ids, sheets: extent.sheets };
+        for message in [page, Message::Sheets(sheets)] {
+            bench.nodes[1].intake.receive(OperatorId(0), message, &bench.ledger, &mut bench.random);
+        }
+    }
+    assert_eq!(bench.nodes[1].intake.sheets().len(), 28 * 20);
+    let own = bench.sheet(0, 1);
+    assert!(is_held(&mut bench, vec![own]));
 }

@@ -77,8 +77,12 @@ pub fn restart(ledger: &Ledger, shard: Shard, operator: OperatorId) -> Entry {
 
 /// A seal on an empty book, held by the first four others.
 pub fn held_seal(ledger: &Ledger, shard: Shard, signer: OperatorId) -> HeldSeal {
+    held_book(ledger, shard, signer, Extent::of(&[]))
+}
+
+pub fn held_book(ledger: &Ledger, shard: Shard, signer: OperatorId, book: Extent) -> HeldSeal {
     let life = |operator| ledger.life(Scope::of(shard), operator);
-    let seal = Seal { shard, life: life(signer), book: Extent::of(&[]) };
+    let seal = Seal { shard, life: life(signer), book };
     let hold = |holder| sign(ledger, holder, Hold { author: signer, seal, life: life(holder) });
     let holds = ledger.roster().committee().peers(signer).take(4).map(hold).collect();
     HeldSeal { seal: sign(ledger, signer, seal), holds }

@@ -37,11 +37,14 @@ pub enum Giver {
     Role(u8),
     /// The party in this word of the auction's parameters.
     Parameter(usize),
+    /// The one member of a role that is no family, whoever else has been admitted in that role.
+    Only(Party),
 }
 
 impl InputForm {
     pub fn may_come_from(&self, party: Party, parameters: &[u64]) -> bool {
         self.givers.iter().any(|giver| match *giver {
+            Giver::Only(only) => party == only,
             Giver::Role(role) => party.role == role,
             Giver::Parameter(word) => parameters.get(word) == Some(&party.to_word()),
         })
