@@ -380,7 +380,12 @@ fn holders_that_keep_restarting_cannot_keep_a_seal_out_of_the_log() {
     for _ in 0..5 {
         for holder in (0..6).map(OperatorId) {
             let hold = Hold { author, seal, life: ledger.life(Scope::of(SHARD), holder) };
-            intake.receive(holder, Message::Held(fixtures::sign(&ledger, holder, hold)), &ledger, &mut random);
+            intake.receive(
+                holder,
+                Message::Held(fixtures::sign(&ledger, holder, hold)),
+                &ledger,
+                &mut random,
+            );
         }
         (0..RETRY_TICKS).for_each(|_| intake.tick(&ledger));
         for cheater in [0, 1].map(OperatorId) {

@@ -158,7 +158,7 @@ impl Node {
             Message::WantSeeds(epoch) => self.lend_seeds(from, epoch),
             Message::Seeds { epoch, seeds } => self.take_seeds(epoch, seeds).await?,
             Message::Approvals(approvals) => self.hear_approvals(from, approvals),
-            Message::Cleared(certificate) => self.hear_cleared(certificate).await?,
+            Message::Cleared(certificate) => self.hear_cleared(from, certificate).await?,
             Message::Head(vote) => self.hear_head(from, vote).await?,
             Message::WantPublished(window) => self.supply_published(from, window).await?,
             Message::Published(windows) => self.adopt_published(from, windows).await?,

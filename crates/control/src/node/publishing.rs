@@ -16,7 +16,7 @@ use bulkhead_protocol::{
     ledger::{Deployment, Ledger, Stand},
     results::{Cleared, Head, Publication},
 };
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// How many rounds before the last published one the ledger remembers, for workers that lag.
 const ROUNDS_REMEMBERED: u64 = 4;
@@ -33,11 +33,14 @@ pub(super) struct Series {
     cleared: BTreeMap<Shard, Certificate<Cleared>>,
     /// Checked, our own among them.
     votes: BTreeMap<Window, BTreeMap<OperatorId, Signed<Head>>>,
+    /// Who has sent a false certificate since the last publication. Checking all that a peer's ration allows
+    /// would take all our time.
+    forgers: BTreeSet<OperatorId>,
 }
 
 impl Series {
     pub fn new(chronicle: Chronicle) -> Self {
-        Self { chronicle, cleared: BTreeMap::new(), votes: BTreeMap::new() }
+        Self { chronicle, cleared: BTreeMap::new(), votes: BTreeMap::new(), forgers: BTreeSet::new() }
     }
 
     pub fn published(&self) -> Option<Window> {
@@ -90,15 +93,23 @@ impl Node {
         self.publish(shard.window.deployment).await
     }
 
-    pub(super) async fn hear_cleared(&mut self, certificate: Certificate<Cleared>) -> Result<(), Error> {
+    pub(super) async fn hear_cleared(
+        &mut self,
+        from: OperatorId,
+        certificate: Certificate<Cleared>,
+    ) -> Result<(), Error> {
         let (shard, roster) = (certificate.statement.shard, self.ledger.roster().clone());
-        match self.awaiting(shard) {
-            Some(series) if !series.cleared.contains_key(&shard) && certificate.verify(&roster) => {
-                series.cleared.insert(shard, certificate);
-                self.publish(shard.window.deployment).await
-            }
-            _ => Ok(()),
+        let Some(series) = self.awaiting(shard) else { return Ok(()) };
+        if series.cleared.contains_key(&shard) || series.forgers.contains(&from) {
+            return Ok(());
         }
+        if !certificate.verify(&roster) {
+            tracing::warn!(path = "certificate-forged", %from, "a peer has passed on a false certificate");
+            series.forgers.insert(from);
+            return Ok(());
+        }
+        series.cleared.insert(shard, certificate);
+        self.publish(shard.window.deployment).await
     }
 
     pub(super) async fn hear_head(&mut self, from: OperatorId, vote: Signed<Head>) -> Result<(), Error> {
@@ -167,6 +178,7 @@ impl Node {
         tracing::info!(%window, auctions = published.head.statement.auctions, "published");
         series.cleared.retain(|shard, _| shard.window > window);
         series.votes.retain(|later, _| *later > window);
+        series.forgers.clear();
         series.trim(&mut self.ledger);
         Ok(())
     }

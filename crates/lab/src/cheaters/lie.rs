@@ -19,7 +19,10 @@ impl Meddler for Lie {
     fn outgoing(&mut self, insider: &mut Insider, _: &Line, mut message: Message) -> Vec<Message> {
         match &mut message {
             Message::Joint(_, joint) => falsify(insider, joint).unwrap_or(()),
-            Message::Reply(Reply::PadKeys { keys, .. }) => flip_a_bit(keys),
+            Message::Reply(Reply::PadKeys { keys, .. }) => {
+                insider.confess("gave a wrong pad key");
+                flip_a_bit(keys);
+            }
             _ => {}
         }
         vec![message]

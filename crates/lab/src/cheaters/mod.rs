@@ -3,10 +3,27 @@
 //! To add one, write a [`Meddler`] and give it a line below, with a first seed above all that are kept as
 //! tests. The simulator then draws it by itself, and `bulkhead-lab run --fault` takes its name.
 //! Each process of the operator gets a meddler of its own.
+//!
+//! Cheating [`bidders`] act in simulations only.
 
+mod bad_leader;
+pub mod bidders;
+mod books;
+mod double_seal;
+mod early_seal;
+mod favour;
+mod fickle;
+mod flood;
+mod forge;
+mod late_seal;
 mod lie;
+mod mute_leader;
 mod omit;
+mod replay;
 mod silent;
+mod slander;
+mod sore_loser;
+mod spoil_seeds;
 mod two_faced;
 
 use crate::intercept::Meddler;
@@ -49,4 +66,17 @@ cheats! {
     "omit" => omit::Omit from 0,
     "silent" => silent::Silent from 0,
     "two-faced" => two_faced::TwoFaced from 0,
+    "bad-leader" => bad_leader::BadLeader from 100_000,
+    "double-seal" => double_seal::DoubleSeal from 100_000,
+    "early-seal" => early_seal::EarlySeal from 100_000,
+    "favour" => favour::Favour from 100_000,
+    "fickle" => fickle::Fickle from 100_000,
+    "flood" => flood::Flood from 100_000,
+    "forge" => forge::Forge from 100_000,
+    "late-seal" => late_seal::LateSeal from 100_000,
+    "mute-leader" => mute_leader::MuteLeader from 100_000,
+    "replay" => replay::Replay from 100_000,
+    "slander" => slander::Slander from 100_000,
+    "sore-loser" => sore_loser::SoreLoser from 100_000,
+    "spoil-seeds" => spoil_seeds::SpoilSeeds from 100_000,
 }

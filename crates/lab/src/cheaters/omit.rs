@@ -21,6 +21,7 @@ impl Meddler for Omit {
     fn incoming(&mut self, insider: &mut Insider, line: &Line, message: Message) -> Vec<Message> {
         let Message::Request(Request::Submit(sheets)) = message else { return vec![message] };
         for receipt in receipts(insider, &sheets).unwrap_or_default() {
+            insider.confess("gave a receipt and kept no sheet");
             line.send(&Message::Reply(Reply::Receipt(Box::new(receipt))));
         }
         vec![]

@@ -29,6 +29,10 @@ impl Meddler for Silent {
             || if insider.random.random() { u32::MAX } else { 1 << insider.random.random_range(0..10) };
         let allowance = self.allowances.entry((window, line.peer.clone())).or_insert_with(draw);
         *allowance = allowance.saturating_sub(1);
-        if *allowance == 0 { vec![] } else { vec![message] }
+        if *allowance > 0 {
+            return vec![message];
+        }
+        insider.confess("fell silent halfway");
+        vec![]
     }
 }

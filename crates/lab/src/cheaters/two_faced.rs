@@ -25,6 +25,9 @@ impl Meddler for TwoFaced {
         if !is_deceived {
             return vec![message];
         }
+        if let Message::Note(Note::Vote(_)) = message {
+            insider.confess("voted for two results");
+        }
         twist(insider, &mut message);
         self.0.outgoing(insider, line, message)
     }

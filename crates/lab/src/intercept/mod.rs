@@ -12,11 +12,19 @@ pub use message::Message;
 use message::Stream;
 
 use bulkhead_host::{Host, Rng, backend::Backends};
-use bulkhead_primitives::{OperatorId, PublicKey, SecretKey, Signed, Statement};
-use bulkhead_protocol::{feed::Feed, genesis::Cluster, ledger::Ledger};
+use bulkhead_primitives::{DeploymentId, OperatorId, PublicKey, SecretKey, Shard, Signed, Statement, codec};
+use bulkhead_protocol::{
+    feed::{Feed, Report},
+    genesis::Cluster,
+    ledger::{Entry, Ledger},
+};
+use bulkhead_worker::wire::{Greeting, Note};
 use bytes::Bytes;
 use parking_lot::Mutex;
-use std::sync::Arc;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 /// Each method gives the messages that go on in the place of the one that it was shown.
 pub trait Meddler: Send {
@@ -72,12 +80,63 @@ pub struct Insider {
     pub random: Rng,
     /// As the feed between control node and workers shows it. `None` until that has begun.
     pub ledger: Option<Ledger>,
+    /// A worker's latest lines to its control node, and to its counterpart in each shard at each operator.
+    control: Option<Line>,
+    counterparts: BTreeMap<(DeploymentId, u16, OperatorId), Line>,
+    confessed: BTreeSet<&'static str>,
 }
 
 impl Insider {
     /// `None` while the cluster's genesis is not known.
     pub fn sign<T: Statement>(&self, statement: T) -> Option<Signed<T>> {
         Some(Signed::new(statement, self.ledger.as_ref()?.roster(), self.me, &self.identity.key))
+    }
+
+    /// Sends a note to another operator's worker for this shard, if this worker serves it.
+    pub fn tell(&self, peer: OperatorId, shard: Shard, note: Note) {
+        if let Some(line) = self.counterparts.get(&(shard.window.deployment, shard.index, peer)) {
+            line.send(&Message::Note(note));
+        }
+    }
+
+    /// From a worker to the log. The control node checks no signatures of its own workers'.
+    pub fn submit(&self, entry: Entry) {
+        self.control.iter().for_each(|line| line.send(&Message::Report(Report::Submit(entry.clone()))));
+    }
+
+    /// Counts a misdeed among a simulation's paths, once for each process, so that a test can tell that it was done.
+    pub fn confess(&mut self, misdeed: &'static str) {
+        if self.confessed.insert(misdeed) {
+            tracing::info!(path = format!("cheated: {misdeed}"));
+        }
+    }
+
+    pub fn peers(&self) -> Vec<OperatorId> {
+        let all = (0..self.identity.cluster.operators.len() as u8).map(OperatorId);
+        all.filter(|operator| *operator != self.me).collect()
+    }
+
+    /// The shards that this worker has served, in every window that is open.
+    pub fn open_shards(&self) -> Vec<Shard> {
+        let posts: BTreeSet<_> = self.counterparts.keys().map(|&(id, index, _)| (id, index)).collect();
+        let open = |(id, index)| {
+            let deployment = self.ledger.as_ref()?.deployment(id)?;
+            let windows = deployment.windows().filter(|window| *window >= deployment.first_open());
+            Some(windows.map(move |window| window.shard(index)))
+        };
+        posts.into_iter().filter_map(open).flatten().collect()
+    }
+
+    fn note_line(&mut self, line: &Line, stream: Stream, frame: &Bytes) {
+        match (stream, &line.peer) {
+            (Stream::Reports, _) => self.control = Some(line.clone()),
+            (Stream::WorkerGreeting, Peer::Operator(peer)) => {
+                if let Ok(Greeting::Counterpart { deployment, index }) = codec::decode(frame) {
+                    self.counterparts.insert((deployment, index, *peer), line.clone());
+                }
+            }
+            _ => {}
+        }
     }
 
     fn follow(&mut self, feed: &Feed) {
@@ -111,8 +170,16 @@ impl Interceptor {
     /// Also gives the host to run the node on. `None` if the key is not an operator's.
     pub fn wrap(host: &Host, identity: Identity) -> Option<(Self, Host)> {
         let me = identity.operator(identity.key.public())?;
-        let insider =
-            Insider { host: host.clone(), identity: identity.clone(), me, random: host.rng(), ledger: None };
+        let insider = Insider {
+            host: host.clone(),
+            identity: identity.clone(),
+            me,
+            random: host.rng(),
+            ledger: None,
+            control: None,
+            counterparts: BTreeMap::new(),
+            confessed: BTreeSet::new(),
+        };
         let interceptor = Self(Arc::new(Mutex::new(Plot { insider, meddlers: Vec::new() })));
         let links = links::Intercepted {
             host: host.clone(),
@@ -128,6 +195,9 @@ impl Interceptor {
     }
 
     fn pass(&self, direction: Direction, line: &Line, stream: Stream, frame: Bytes) -> Vec<Bytes> {
+        if matches!((direction, stream), (Direction::Outgoing, Stream::Reports | Stream::WorkerGreeting)) {
+            self.0.lock().insider.note_line(line, stream, &frame);
+        }
         let is_idle = self.0.lock().meddlers.is_empty();
         if is_idle && stream != Stream::Feed {
             return vec![frame];

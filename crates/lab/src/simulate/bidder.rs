@@ -24,7 +24,12 @@ pub struct Bidder {
 }
 
 impl Bidder {
-    pub fn draw_all(exchange: &Arc<Exchange>, schedule: Schedule, random: &mut Rng) -> Vec<Self> {
+    pub fn draw_all(
+        exchange: &Arc<Exchange>,
+        schedule: Schedule,
+        punctual: bool,
+        random: &mut Rng,
+    ) -> Vec<Self> {
         let (workload, stages) = (&exchange.workload, exchange.program.form.stages);
         let mut bidders = BTreeMap::new();
         for party in workload.parties() {
@@ -38,7 +43,11 @@ impl Bidder {
             let window = Window { deployment: exchange.id, round: row.round, stage: workload.stage(row) };
             let Some(bidder) = bidders.get_mut(&row.party) else { continue };
             let moments = moments.entry((window, row.party)).or_insert_with(|| {
-                [(); 3].map(|()| draw_moment(schedule.close_of(window, stages), schedule, random))
+                let close = schedule.close_of(window, stages);
+                match punctual {
+                    true => [close - schedule.period / 2; 3],
+                    false => [(); 3].map(|()| draw_moment(close, schedule, random)),
+                }
             });
             bidder.agenda.entry(window).or_default().entry(pick(moments, random)).or_default().push(Order {
                 auction: row.auction,
@@ -49,6 +58,10 @@ impl Bidder {
             });
         }
         bidders.into_values().collect()
+    }
+
+    pub fn send_nothing(&mut self) {
+        self.agenda.clear();
     }
 
     /// Ends once the last window has been read and every sheet has a fate.

@@ -122,10 +122,12 @@ impl Cluster {
             (self.keys[operator.index()].clone(), self.scenario.policy, self.contacts.clone());
         let identity = Identity { cluster: cluster.clone(), key: key.clone(), is_worker: worker.is_some() };
         let (interceptor, host) = Interceptor::wrap(host, identity).expect("the key is an operator's");
-        interceptor.set_meddlers(match self.scenario.cheats.get(&operator) {
+        let mut meddlers = match self.scenario.cheats.get(&operator) {
             Some(cheats) => cheats.iter().map(|cheat| cheat.meddler()).collect(),
             None => vec![self.wiretap.on(Node { operator, worker })],
-        });
+        };
+        meddlers.extend(self.scenario.listener.as_ref().map(|listener| listener()));
+        interceptor.set_meddlers(meddlers);
         let (control, listen) = (address(operator, None), address(operator, worker));
         if worker.is_some() {
             let (address, cold, grace) = (listen.clone(), policy.cold, policy.grace());

@@ -13,22 +13,25 @@ mod faults;
 mod history;
 mod inspection;
 mod promises;
+mod rogue;
 mod scenario;
+mod staged;
 mod wiretap;
 
-pub use scenario::Size;
+pub use cluster::{Cluster, Member};
+pub use exchange::Exchange;
+pub use scenario::{Scenario, Size};
+pub use staged::{Staged, stage};
 
 use anyhow::{Context, Result, anyhow};
 use bidder::Bidder;
 use bulkhead_client::Fate;
 use bulkhead_primitives::{OperatorId, Time};
 use bulkhead_simulator::Simulation;
-use cluster::Cluster;
 use faults::Saboteur;
 use futures::future::join;
 use promises::Aftermath;
 use rand::seq::IndexedRandom;
-use scenario::Scenario;
 use std::{collections::BTreeMap, time::Duration};
 
 /// How long faults go on if they keep the programs from ever being deployed.
@@ -50,7 +53,14 @@ pub struct Passed {
 /// # Panics
 /// If the code under test does, other than for a full disk.
 pub fn simulate(seed: u64, size: Size) -> Result<Passed> {
-    let scenario = Scenario::draw(seed, size)?;
+    supervise(seed, Scenario::draw(seed, size)?, play)
+}
+
+fn supervise(
+    seed: u64,
+    scenario: Scenario,
+    play: impl AsyncFnOnce(&Cluster) -> Result<()>,
+) -> Result<Passed> {
     let description = scenario.to_string();
     let outcome = Simulation::new(seed).run(|world| async move {
         tracing::info!("{scenario}");
@@ -105,15 +115,20 @@ async fn play(cluster: &Cluster) -> Result<()> {
 /// Deploys every program and starts its bidders. Gives the times at which their windows close.
 async fn open(cluster: &Cluster) -> Result<Vec<Time>> {
     let (host, mut closes) = (cluster.world.host(), Vec::new());
-    cluster.admin.genesis().await;
+    let genesis = cluster.admin.genesis().await.statement.id();
     for exchange in &cluster.scenario.exchanges {
         exchange.deploy(&cluster.admin).await?;
         let schedule = exchange.open(&cluster.admin, &host).await?;
         closes
             .extend(exchange.windows().map(|window| schedule.close_of(window, exchange.program.form.stages)));
-        Bidder::draw_all(exchange, schedule, &mut host.rng())
-            .into_iter()
-            .for_each(|bidder| cluster.join(bidder));
+        for mut bidder in Bidder::draw_all(exchange, schedule, cluster.scenario.punctual, &mut host.rng()) {
+            if let Some(&trick) = cluster.scenario.rogues.get(&(exchange.id, bidder.party)) {
+                bidder.send_nothing();
+                host.spawn(rogue::Player::new(cluster, exchange, bidder.party, genesis).run(trick, schedule))
+                    .detach();
+            }
+            cluster.join(bidder);
+        }
     }
     Ok(closes)
 }
@@ -123,8 +138,8 @@ async fn inspect(cluster: &Cluster, witness: OperatorId) -> Result<()> {
     let ledger = inspection::ledger(&cluster.admin).await?;
     for exchange in &cluster.scenario.exchanges {
         let records = inspection::records(&host, contact, exchange, &ledger).await?;
-        Aftermath { exchange, facts: &cluster.history.facts(), ledger: &ledger, records: &records }
-            .check()?;
+        let (facts, rogues) = (&cluster.history.facts(), &cluster.scenario.rogues);
+        Aftermath { exchange, facts, rogues, ledger: &ledger, records: &records }.check()?;
     }
     promises::no_honest_operator_is_named(&ledger, |operator| cluster.scenario.cheats.contains_key(&operator))
 }

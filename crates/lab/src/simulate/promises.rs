@@ -3,10 +3,11 @@
 //! Those that can be seen to break at once are in `wiretap` and `history`.
 
 use super::{exchange::Exchange, history::Facts};
+use crate::cheaters::bidders::Trick;
 use anyhow::{Context, Result, bail, ensure};
 use bulkhead_client::{Ending, Fate, Filled, Opened};
 use bulkhead_language::interpreter::Verdict;
-use bulkhead_primitives::{AuctionId, Digest, OperatorId, Party, Shard, Window};
+use bulkhead_primitives::{AuctionId, DeploymentId, Digest, OperatorId, Party, Shard, Window};
 use bulkhead_protocol::{ledger::Ledger, record::Record, results::Head, sheet::SheetId};
 use bulkhead_workload::{Line, Row, Standing, Workload, compare, evaluate};
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,6 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 pub struct Aftermath<'a> {
     pub exchange: &'a Exchange,
     pub facts: &'a Facts,
+    pub rogues: &'a BTreeMap<(DeploymentId, Party), Trick>,
     /// Made afresh from the certified log.
     pub ledger: &'a Ledger,
     /// Verified, each with the names of its sheets.
@@ -133,12 +135,14 @@ impl Aftermath<'_> {
     fn no_honest_bidder_is_named(&self, agreed: &Workload) -> Result<()> {
         let mut rows: BTreeMap<(u64, AuctionId), Vec<&Row>> = BTreeMap::new();
         agreed.rows.iter().for_each(|row| rows.entry((row.round, row.auction)).or_default().push(row));
+        let commits_falsely =
+            |party: &Party| self.rogues.get(&(self.exchange.id, *party)) == Some(&Trick::FalseCommitment);
         for (window, _, Opened { auction, named, .. }) in self.views().filter(|view| !view.2.named.is_empty())
         {
             let guilty =
                 Standing::of(rows.get(&(window.round, *auction)).into_iter().flatten().copied()).equivocators;
             ensure!(
-                named.iter().all(|party| guilty.contains(party)),
+                named.iter().all(|party| guilty.contains(party) || commits_falsely(party)),
                 "{window} names {named:?}, not all guilty"
             );
         }

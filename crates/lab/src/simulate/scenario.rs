@@ -7,9 +7,12 @@
 //! added to the draw therefore names the first seed that may have it, beyond any that has been kept.
 
 use super::{exchange::Exchange, faults::Fault};
-use crate::cheaters::Cheat;
+use crate::{
+    cheaters::{Cheat, bidders::Trick},
+    intercept::Meddler,
+};
 use bulkhead_host::Rng;
-use bulkhead_primitives::{Committee, OperatorId};
+use bulkhead_primitives::{Committee, DeploymentId, OperatorId, Party};
 use bulkhead_protocol::operator::Policy;
 use bulkhead_simulator::Weather;
 use rand::{
@@ -33,6 +36,11 @@ pub struct Scenario {
     pub policy: Policy,
     pub exchanges: Vec<Arc<Exchange>>,
     pub cheats: BTreeMap<OperatorId, Vec<Cheat>>,
+    pub rogues: BTreeMap<(DeploymentId, Party), Trick>,
+    /// Whether bidders send halfway through each window, and never race the close.
+    pub punctual: bool,
+    /// Makes one more meddler for every process, for a test that wants to listen.
+    pub listener: Option<Box<dyn Fn() -> Box<dyn Meddler>>>,
     pub weather: Weather,
     pub flush_time_max: Duration,
     pub faults: Vec<Fault>,
@@ -49,7 +57,7 @@ impl Scenario {
         let committee = if seven { Committee::Seven } else { Committee::Four };
         let exchanges = if size == Size::Small && random.random_bool(0.15) { 2 } else { 1 };
         let exchange = |id| Exchange::draw(id, committee, size, seed, random).map(Arc::new);
-        Ok(Self {
+        let mut scenario = Self {
             committee,
             exchanges: (0..exchanges).map(exchange).collect::<Result<_, _>>()?,
             workers: pick(&[1, 1, 2, 3], random),
@@ -70,7 +78,14 @@ impl Scenario {
                 .collect(),
             fault_gap: Duration::from_millis(pick(&[300, 1_000, 3_000], random)),
             troubled_founding: random.random_bool(0.25),
-        })
+            rogues: BTreeMap::new(),
+            punctual: false,
+            listener: None,
+        };
+        if seed >= Trick::FIRST_SEED && random.random() {
+            scenario.rogues = draw_rogues(&scenario.exchanges, random);
+        }
+        Ok(scenario)
     }
 }
 
@@ -109,12 +124,20 @@ fn draw_cheats(committee: Committee, seed: u64, random: &mut Rng) -> BTreeMap<Op
     cheaters.into_iter().map(|operator| (operator, cheats())).collect()
 }
 
+fn draw_rogues(exchanges: &[Arc<Exchange>], random: &mut Rng) -> BTreeMap<(DeploymentId, Party), Trick> {
+    let parties =
+        exchanges.iter().flat_map(|exchange| exchange.keys.keys().map(|party| (exchange.id, *party)));
+    let count = random.random_range(1..=3);
+    parties.sample(random, count).into_iter().map(|party| (party, pick(&Trick::ALL, random))).collect()
+}
+
 impl fmt::Display for Scenario {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let Self { committee, workers, policy, weather, faults, fault_gap, .. } = self;
         writeln!(f, "{} operators of {workers} workers; {policy:?}", committee.size())?;
         self.exchanges.iter().try_for_each(|exchange| writeln!(f, "{exchange}"))?;
         self.cheats.iter().try_for_each(|(operator, cheats)| writeln!(f, "{operator} cheats: {cheats:?}"))?;
+        self.rogues.iter().try_for_each(|((_, party), trick)| writeln!(f, "{party:?} cheats: {trick:?}"))?;
         write!(f, "{weather:?}\nabout every {fault_gap:?}, one of {faults:?}")
     }
 }

@@ -1,0 +1,41 @@
+//! Leaves everybody else's entries out of its blocks, and fills them with rubbish and with old entries.
+//!
+//! Its node proposes what it has been sent, so it is enough to change that. The blocks are properly voted for,
+//! and become final.
+
+use crate::intercept::{Insider, Line, Meddler, Message};
+use bulkhead_log::Message as Log;
+use bytes::Bytes;
+use rand::{RngExt, seq::IndexedRandom};
+
+const ENTRIES_KEPT: usize = 256;
+
+#[derive(Default)]
+pub struct BadLeader {
+    seen: Vec<Bytes>,
+}
+
+impl Meddler for BadLeader {
+    fn incoming(&mut self, insider: &mut Insider, _: &Line, message: Message) -> Vec<Message> {
+        let Message::Log(Log::Entry { entry, .. }) = message else { return vec![message] };
+        if self.seen.contains(&entry) {
+            return vec![];
+        }
+        let mut mangled = entry.to_vec();
+        mangled.get_mut(insider.random.random_range(0..=entry.len())).into_iter().for_each(|byte| *byte ^= 1);
+        let old = self.seen.choose(&mut insider.random).cloned();
+        self.seen.insert(0, entry);
+        self.seen.truncate(ENTRIES_KEPT);
+        let entries = old.into_iter().chain([mangled.into()]);
+        entries.map(|entry| Message::Log(Log::Entry { tip: u64::MAX, entry })).collect()
+    }
+
+    fn outgoing(&mut self, insider: &mut Insider, _: &Line, message: Message) -> Vec<Message> {
+        if let Message::Log(Log::Block(block)) = &message
+            && block.entries.iter().any(|entry| !self.seen.contains(entry))
+        {
+            insider.confess("proposed rubbish");
+        }
+        vec![message]
+    }
+}

@@ -1,0 +1,15 @@
+//! Seals one thing and commits to another. Such a bid must count for nothing, and name its bidder.
+
+use super::{Line, Rogue};
+use bulkhead_client::Filled;
+use bulkhead_primitives::OperatorId;
+
+pub fn play(rogue: &mut Rogue, mut lines: Vec<Line>) -> Vec<(Filled, Vec<OperatorId>)> {
+    for line in lines.iter_mut().filter(|line| line.is_committed) {
+        if let Some(last) = line.prepared.as_mut().and_then(|prepared| prepared.clear.last_mut()) {
+            tracing::info!(path = "cheated: committed falsely");
+            (*last, line.value) = (!*last, None);
+        }
+    }
+    vec![(rogue.sheet(&lines), rogue.everyone())]
+}

@@ -1,0 +1,87 @@
+//! Sends, on every kind of link, a stream of whatever costs its receiver most: requests that read the disk or
+//! start proofs, signatures that have to be checked, and entries for the log.
+
+use crate::intercept::{Insider, Line, Meddler, Message};
+use bulkhead_control::message::Message as Control;
+use bulkhead_intake::{BookName, Message as Intake};
+use bulkhead_joint::wire::{Message as Joint, Part, Want};
+use bulkhead_log::Message as Log;
+use bulkhead_primitives::{Certificate, Digest, OperatorId, Shard, Window};
+use bulkhead_protocol::{feed::Feed, incarnation::Scope, results::Cleared};
+use bulkhead_worker::wire::Note;
+use rand::RngExt;
+
+/// How often each thing is sent in one burst. More would only slow the simulation.
+const REPEATS: usize = 12;
+
+#[derive(Default)]
+pub struct Flood;
+
+impl Meddler for Flood {
+    fn incoming(&mut self, insider: &mut Insider, _: &Line, message: Message) -> Vec<Message> {
+        if let Message::Feed(_, Feed::Tick) = message {
+            for (shard, peer) in insider.open_shards().into_iter().zip(insider.peers().into_iter().cycle()) {
+                insider.confess("flooded a worker");
+                let notes = notes(insider, shard, peer).unwrap_or_default();
+                burst(notes).for_each(|note| insider.tell(peer, shard, note));
+            }
+        }
+        vec![message]
+    }
+
+    fn outgoing(&mut self, insider: &mut Insider, _: &Line, message: Message) -> Vec<Message> {
+        let flood = match &message {
+            Message::Log(Log::Pulse(pulse)) => {
+                insider.confess("flooded the log");
+                let entry = insider.random.random::<[u8; 32]>().to_vec().into();
+                [Log::Since(0), Log::Entry { tip: pulse.tip, entry }].map(Message::Log).into()
+            }
+            Message::Control(Control::Standing(standings)) => {
+                let requests = |window: Window| {
+                    let first = Control::WantPublished(Window::first(window.deployment));
+                    [first, Control::WantSeeds(0)].into_iter().chain(false_certificate(insider, window))
+                };
+                standings.iter().flat_map(|it| requests(it.unpublished)).map(Message::Control).collect()
+            }
+            &Message::Joint(shard, Joint::Block { stream, index, part: Part::Products { .. } }) => {
+                let want = |index, want| Joint::Block { stream, index, part: Part::Want(want) };
+                let vectors = Joint::WantVectors { stream, first: 0, count: u8::MAX };
+                let requests =
+                    [want(index, Want::Answers { stuck: true }), want(u32::MAX, Want::Claim), vectors];
+                return requests
+                    .map(|request| Message::Joint(shard, request))
+                    .into_iter()
+                    .chain([message])
+                    .collect();
+            }
+            _ => Vec::new(),
+        };
+        burst(flood).chain([message]).collect()
+    }
+}
+
+fn burst<T: Clone>(messages: Vec<T>) -> impl Iterator<Item = T> {
+    std::iter::repeat_n(messages, REPEATS).flatten()
+}
+
+fn notes(insider: &Insider, shard: Shard, peer: OperatorId) -> Option<Vec<Note>> {
+    let (ledger, scope) = (insider.ledger.as_ref()?, Scope::of(shard));
+    let page = Intake::WantPage { book: BookName { author: peer, life: ledger.life(scope, peer) }, start: 0 };
+    let report = Intake::WantReport { life: ledger.life(scope, insider.me) };
+    let piece = Note::WantPiece(Window::first(shard.window.deployment), 0);
+    Some(vec![Note::Intake(shard.window, page), Note::Intake(shard.window, report), piece])
+}
+
+fn false_certificate(insider: &Insider, window: Window) -> Option<Control> {
+    let (committee, zero) = (insider.ledger.as_ref()?.roster().committee(), Digest::ZERO);
+    let vote = insider.sign(Cleared {
+        shard: window.shard(0),
+        agreed_set: zero,
+        results: zero,
+        carry: zero,
+        and_gates: 0,
+    })?;
+    let signatures =
+        committee.operators().take(committee.quorum()).map(|signer| (signer, vote.signature)).collect();
+    Some(Control::Cleared(Certificate { statement: vote.statement, signatures }))
+}

@@ -1,0 +1,94 @@
+//! Says in each window what was said in an earlier one, and passes off others' words as its own.
+//!
+//! Every signature that it shows is real, and was made for something else. Among them is an honest prover's
+//! claim with one product changed: a single answer to that would give the triples away.
+
+use crate::intercept::{Insider, Line, Meddler, Message};
+use bulkhead_control::message::Message as Control;
+use bulkhead_intake::Message as Intake;
+use bulkhead_joint::wire::{Message as Joint, Part};
+use bulkhead_primitives::Shard;
+use bulkhead_protocol::bidder::Reply;
+use bulkhead_worker::wire::Note;
+use std::collections::BTreeMap;
+
+#[derive(Default)]
+pub struct Replay {
+    /// The first message of each kind that the node sent or got.
+    first: BTreeMap<&'static str, Message>,
+    /// The latest claim that it got.
+    claim: Option<Joint>,
+}
+
+fn kind(message: &Message) -> Option<&'static str> {
+    Some(match message {
+        Message::Joint(_, Joint::Vector { .. }) => "replayed a vector",
+        Message::Note(Note::Intake(_, Intake::Held(_))) => "replayed a hold",
+        Message::Note(Note::Vote(_)) => "replayed a vote",
+        Message::Control(Control::Head(_)) => "replayed a head",
+        Message::Reply(Reply::Receipt(_)) => "replayed a receipt",
+        Message::Reply(Reply::Results(_)) => "replayed results",
+        _ => return None,
+    })
+}
+
+impl Meddler for Replay {
+    fn incoming(&mut self, _: &mut Insider, _: &Line, message: Message) -> Vec<Message> {
+        if let Message::Joint(_, claim @ Joint::Block { part: Part::Claim { .. }, .. }) = &message {
+            self.claim = Some(claim.clone());
+        }
+        kind(&message).map(|kind| self.first.entry(kind).or_insert_with(|| message.clone()));
+        vec![message]
+    }
+
+    fn outgoing(&mut self, insider: &mut Insider, _: &Line, message: Message) -> Vec<Message> {
+        if let Message::Joint(shard, Joint::Block { part: Part::Products { .. } | Part::Claim { .. }, .. }) =
+            message
+        {
+            return self.altered_claim(insider, shard).into_iter().collect();
+        }
+        let Some(kind) = kind(&message) else { return vec![message] };
+        let mut old = self.first.entry(kind).or_insert_with(|| message.clone()).clone();
+        if old.encode() != message.encode() {
+            insider.confess(kind);
+            readdress(&mut old, message);
+        }
+        vec![old]
+    }
+}
+
+impl Replay {
+    fn altered_claim(&self, insider: &mut Insider, shard: Shard) -> Option<Message> {
+        let mut claim = self.claim.clone()?;
+        let products = claim.bulk_mut()?;
+        *products = [&[!products.first()?], &products[1..]].concat().into();
+        insider.confess("relayed an altered claim");
+        Some(Message::Joint(shard, claim))
+    }
+}
+
+/// Changes just enough of an old message that it is looked at in the new one's place.
+fn readdress(old: &mut Message, new: Message) {
+    match (old, new) {
+        (
+            Message::Joint(shard, Joint::Vector { name, .. }),
+            Message::Joint(now, Joint::Vector { name: new, .. }),
+        ) => {
+            (*shard, *name) = (now, new);
+        }
+        (Message::Note(Note::Intake(window, _)), Message::Note(Note::Intake(now, _))) => *window = now,
+        (Message::Note(Note::Vote(vote)), Message::Note(Note::Vote(new))) => {
+            vote.statement.shard = new.statement.shard
+        }
+        (Message::Control(Control::Head(head)), Message::Control(Control::Head(new))) => {
+            head.statement.window = new.statement.window;
+        }
+        (Message::Reply(Reply::Receipt(receipt)), Message::Reply(Reply::Receipt(new))) => {
+            (receipt.sheets, receipt.promise.statement.shard) = (new.sheets, new.promise.statement.shard);
+        }
+        (Message::Reply(Reply::Results(excerpt)), Message::Reply(Reply::Results(new))) => {
+            excerpt.publication = new.publication;
+        }
+        _ => {}
+    }
+}

@@ -1,0 +1,29 @@
+//! Gives each holder another contribution to a new seed, and wrong seeds to whoever has lost its own.
+//!
+//! It leaves the first ceremony alone, since nobody promises a cluster that has not been founded anything.
+
+use crate::intercept::{Insider, Line, Meddler, Message};
+use bulkhead_control::message::Message as Control;
+use bulkhead_primitives::Digest;
+use bulkhead_sharing::Seed;
+
+#[derive(Default)]
+pub struct SpoilSeeds;
+
+impl Meddler for SpoilSeeds {
+    fn outgoing(&mut self, insider: &mut Insider, line: &Line, mut message: Message) -> Vec<Message> {
+        let wrong = || Seed::from_bytes(Digest::of_bytes(format!("{:?}", line.peer).as_bytes()).0);
+        match &mut message {
+            Message::Control(Control::Renewing { part, .. }) => {
+                insider.confess("spoilt a ceremony");
+                part.contributions.fill_with(wrong);
+            }
+            Message::Control(Control::Seeds { seeds, .. }) => {
+                insider.confess("lent wrong seeds");
+                seeds.iter_mut().for_each(|(_, seed)| *seed = wrong());
+            }
+            _ => {}
+        }
+        vec![message]
+    }
+}

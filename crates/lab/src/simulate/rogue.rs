@@ -1,0 +1,171 @@
+//! Plays a cheating bidder's part of a workload, over links of its own. It retries nothing.
+//!
+//! The party's real client still runs, with nothing to send, because the checks need to see what it is told.
+
+use super::{cluster::Cluster, exchange::Exchange, history::History};
+use crate::cheaters::bidders::{Line, Rogue, Trick};
+use bulkhead_engine::Seat;
+use bulkhead_host::{Dial, Event, Events, Host, Limits, Sender};
+use bulkhead_primitives::{Committee, Digest, OperatorId, Party, Shard, Window, codec};
+use bulkhead_protocol::{
+    bidder::{Interest, Reply, Request},
+    genesis::Contact,
+    motion::Schedule,
+    sheet::{Bid, Header},
+};
+use bulkhead_sharing::{HeldPadKeys, PadKeys};
+use bulkhead_workload::Row;
+use bytes::Bytes;
+use futures::future::join_all;
+use rand::RngExt;
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+const LIMITS: Limits = Limits { frame_bytes: 8 << 20, queue_bytes: 8 << 20 };
+/// How long it listens for the answers to a question.
+const PATIENCE: Duration = Duration::from_millis(250);
+
+pub struct Player {
+    host: Host,
+    history: History,
+    exchange: Arc<Exchange>,
+    party: Party,
+    genesis: Digest,
+    committee: Committee,
+    accomplices: Vec<OperatorId>,
+    links: Vec<(Sender, Events)>,
+}
+
+impl Player {
+    pub fn new(cluster: &Cluster, exchange: &Arc<Exchange>, party: Party, genesis: Digest) -> Self {
+        let host = cluster.world.host();
+        let dial = |contact: &Contact| {
+            host.dial(Dial {
+                address: contact.gateways[0].clone(),
+                key: exchange.keys[&party].clone(),
+                peer: contact.key.clone(),
+                limits: LIMITS,
+                greeting: Some(codec::encode(&Request::Hello { deployment: exchange.program.name.clone() })),
+            })
+        };
+        Self {
+            links: cluster.contacts.operators.iter().map(dial).collect(),
+            host,
+            history: cluster.history.clone(),
+            exchange: exchange.clone(),
+            party,
+            genesis,
+            committee: cluster.scenario.committee,
+            accomplices: cluster.scenario.cheats.keys().copied().collect(),
+        }
+    }
+
+    pub async fn run(mut self, trick: Trick, schedule: Schedule) {
+        for window in self.exchange.windows() {
+            let close = schedule.close_of(window, self.exchange.program.form.stages);
+            self.host.sleep_until(close - schedule.period / 2).await;
+            self.take_part(trick, window).await;
+        }
+        // The links end with us, and may still have sheets on them.
+        self.host.sleep(schedule.period).await;
+    }
+
+    async fn take_part(&mut self, trick: Trick, window: Window) -> Option<()> {
+        let (epoch, pad_keys) = self.pad_keys(window.round).await?;
+        for shard in (0..self.exchange.program.shards).map(|index| window.shard(index)) {
+            let (program, party, lines) = (self.exchange.program.hash, self.party, self.lines(shard));
+            let mut rogue = Rogue {
+                genesis: self.genesis,
+                committee: self.committee,
+                accomplices: self.accomplices.clone(),
+                key: self.exchange.keys[&party].clone(),
+                pad_keys: pad_keys.clone(),
+                header: Header {
+                    program,
+                    epoch,
+                    shard,
+                    party,
+                    salt: [0; 16],
+                    bids: Vec::new(),
+                    clear: Bytes::new(),
+                },
+                random: self.host.rng(),
+            };
+            let sheets = if lines.is_empty() { Vec::new() } else { trick.play(&mut rogue, lines) };
+            for (filled, operators) in sheets {
+                let frame = codec::encode(&Request::Submit(vec![filled.sheet.clone()]));
+                self.history.sent(Arc::new(filled));
+                for operator in operators {
+                    self.links[operator.index()].0.send(frame.clone());
+                }
+            }
+        }
+        Some(())
+    }
+
+    async fn pad_keys(&mut self, round: u64) -> Option<(u32, PadKeys)> {
+        let listings = self.ask(Request::Auctions { round, which: Interest::These(Vec::new()) }).await;
+        let epoch = listings.into_iter().find_map(|(_, reply)| match reply {
+            Reply::Auctions { round: of, epoch, .. } if of == round => Some(epoch),
+            _ => None,
+        })?;
+        let held = |(operator, reply)| match reply {
+            Reply::PadKeys { epoch: of, keys } if of == epoch => Some((operator, codec::decode(&keys).ok()?)),
+            _ => None,
+        };
+        let answers = self.ask(Request::PadKeys { epoch }).await;
+        let answers: Vec<(_, HeldPadKeys)> = answers.into_iter().filter_map(held).collect();
+        Some((epoch, PadKeys::agreed(self.committee, answers.iter().map(|(from, keys)| (*from, keys)))?))
+    }
+
+    /// Gives every reply that comes in the next moment, whatever it is to.
+    async fn ask(&mut self, request: Request) -> Vec<(OperatorId, Reply)> {
+        let (host, frame) = (&self.host, &codec::encode(&request));
+        for (sender, _) in &self.links {
+            sender.send(frame.clone());
+        }
+        let links = self.committee.operators().zip(&mut self.links);
+        let listening = links.map(|(operator, (_, events))| listen(host, operator, events));
+        join_all(listening.collect::<Vec<_>>()).await.into_iter().flatten().collect()
+    }
+
+    /// The party's rows for a shard, in a sheet's order.
+    fn lines(&self, shard: Shard) -> Vec<Line> {
+        let Exchange { workload, program, .. } = &*self.exchange;
+        let rows = workload.rows.iter().filter(|row| {
+            (row.party, row.round, workload.stage(row))
+                == (self.party, shard.window.round, shard.window.stage)
+                && program.shard_of(row.auction) == shard.index
+        });
+        let rows: BTreeMap<_, _> =
+            rows.map(|row| ((row.auction, row.input, row.slot, row.version), row)).collect();
+        rows.into_values().map(|row| self.line(shard.window, row)).collect()
+    }
+
+    fn line(&self, window: Window, row: &Row) -> Line {
+        let Exchange { workload, engine, .. } = &*self.exchange;
+        let Row { auction, input, slot, version, party, .. } = *row;
+        let parameters = &workload.listings(row.round)[auction as usize].parameters;
+        let (seat, value) = (Seat { window, auction, parameters, party }, workload.json(row));
+        let prepare = || engine.prepare(&seat, input, slot, value.as_ref()?, &self.host.rng().random()).ok();
+        let (prepared, again) = (prepare(), prepare());
+        Line {
+            bid: Bid { auction, input: input as u8, slot, version, withdrawn: prepared.is_none() },
+            is_committed: prepared.as_ref().zip(again).is_some_and(|(one, other)| one.clear != other.clear),
+            value: value.filter(|_| prepared.is_some()).map(|value| value.to_string()),
+            prepared,
+        }
+    }
+}
+
+async fn listen(host: &Host, operator: OperatorId, events: &mut Events) -> Vec<(OperatorId, Reply)> {
+    let mut replies = Vec::new();
+    let gather = async {
+        loop {
+            if let Event::Frame(frame) = events.recv().await {
+                replies.extend(codec::decode(&frame).map(|reply| (operator, reply)));
+            }
+        }
+    };
+    host.timeout::<()>(PATIENCE, gather).await;
+    replies
+}

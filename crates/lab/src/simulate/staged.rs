@@ -1,0 +1,100 @@
+//! A simulation in which a test chooses what happens. Every promise is checked just the same.
+
+use super::{Cluster, Passed, Scenario, exchange::Exchange, play, supervise};
+use anyhow::{Context, Result};
+use bulkhead_client::{Client, Config};
+use bulkhead_engine::Engine;
+use bulkhead_harness::record::{self, Findings, PublicRecord};
+use bulkhead_host::Rng;
+use bulkhead_language::interface::Interface;
+use bulkhead_primitives::{Committee, DeploymentId, SecretKey};
+use bulkhead_protocol::operator::Policy;
+use bulkhead_sharing::Shape;
+use bulkhead_simulator::Weather;
+use bulkhead_workload::Workload;
+use rand::SeedableRng;
+use std::{sync::Arc, time::Duration};
+
+const AUDIT_TIME_MAX: Duration = Duration::from_secs(120);
+
+impl Scenario {
+    /// Seven honest operators, punctual bidders, a calm network, and no program yet.
+    pub fn calm() -> Self {
+        Self {
+            committee: Committee::Seven,
+            workers: 1,
+            policy: Policy::default(),
+            exchanges: Vec::new(),
+            cheats: Default::default(),
+            rogues: Default::default(),
+            punctual: true,
+            listener: None,
+            weather: Weather::CALM,
+            flush_time_max: Duration::from_millis(1),
+            faults: Vec::new(),
+            fault_gap: Duration::from_secs(1),
+            troubled_founding: false,
+        }
+    }
+
+    /// Adds a deployment of one shard and one stream.
+    pub fn deploying(mut self, source: &str, workload: impl FnOnce(&Interface) -> Workload) -> Result<Self> {
+        let id = DeploymentId::try_from(self.exchanges.len())?;
+        let compiled =
+            bulkhead_compiler::compile(source, Default::default()).ok().context("it does not compile")?;
+        let (engine, shape) = (Engine::new(Arc::new(compiled)), Shape::new(1, 3).context("no such shape")?);
+        let program = bulkhead_deployment::describe(&format!("staged-{id}"), source, &engine, 1, shape);
+        let central = bulkhead_language::lower(source).ok().context("it does not compile")?;
+        let (workload, random) = (workload(&central.interface), &mut Rng::seed_from_u64(id.into()));
+        let keys = workload.parties().map(|party| (party, SecretKey::generate(random))).collect();
+        let period = Duration::from_secs(3);
+        self.exchanges.push(Arc::new(Exchange { id, program, engine, central, workload, keys, period }));
+        Ok(self)
+    }
+}
+
+/// What came of a staged simulation that kept every promise.
+pub struct Staged {
+    pub passed: Passed,
+    /// For each deployment, its public record and what `bulkhead audit` finds in it.
+    pub audits: Vec<(PublicRecord, Findings)>,
+}
+
+impl Staged {
+    /// How often a path was taken.
+    pub fn took(&self, path: &str) -> u64 {
+        self.passed.paths.get(path).copied().unwrap_or(0)
+    }
+}
+
+/// `script` starts with the cluster, and is dropped if it has not ended when all else has.
+pub fn stage(seed: u64, scenario: Scenario, script: impl AsyncFnOnce(&Cluster)) -> Result<Staged> {
+    let mut audits = Vec::new();
+    let passed = supervise(seed, scenario, async |cluster| {
+        let script = async {
+            script(cluster).await;
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            never = script => never,
+            outcome = play(cluster) => outcome?,
+        }
+        for exchange in &cluster.scenario.exchanges {
+            let audited = cluster.world.host().timeout(AUDIT_TIME_MAX, audit(cluster, exchange)).await;
+            audits.push(audited.context("the public record cannot be had")??);
+        }
+        Ok(())
+    })?;
+    Ok(Staged { passed, audits })
+}
+
+async fn audit(cluster: &Cluster, exchange: &Exchange) -> Result<(PublicRecord, Findings)> {
+    let (host, key) = (cluster.world.host(), exchange.keys.values().next().context("there are no bidders")?);
+    let config = Config::new(cluster.contacts.clone(), exchange.program.name.clone(), key.clone());
+    let client =
+        Client::start(host.clone(), Config { engine: Some(exchange.engine.clone()), ..config }).await?;
+    let record = record::fetch(&host, &cluster.admin, &client).await?;
+    let findings = record.audit(&exchange.engine)?;
+    Ok((record, findings))
+}

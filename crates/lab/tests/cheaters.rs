@@ -1,0 +1,243 @@
+//! Each way of cheating, by two operators at once, in a cluster where nothing else goes wrong.
+//!
+//! A staged simulation checks that every result arrives and is right, that no honest party is named, and that the
+//! public record passes the audit. Each test adds that the cheaters really acted, and who is named for it.
+
+#![expect(clippy::unwrap_used, reason = "a test fails by panicking")]
+
+use bulkhead_harness::local::Node;
+use bulkhead_lab::{
+    cheaters::{Cheat, bidders::Trick},
+    simulate::{Cluster, Member, Scenario, Staged, stage},
+};
+use bulkhead_primitives::{OperatorId, Party, codec};
+use bulkhead_protocol::ledger::Entry;
+use bulkhead_workload::Arbitrary;
+use std::time::Duration;
+
+const LANE: &str = include_str!("../../../examples/lane.bh");
+const TENDER: &str = include_str!("../../../examples/tender.bh");
+const CHEATERS: [OperatorId; 2] = [OperatorId(0), OperatorId(1)];
+const ROGUE: Party = Party { role: 0, number: 1 };
+
+fn scenario(source: &str, cheats: &[Cheat]) -> Scenario {
+    let workload = Arbitrary { rounds: 4, auctions: 3, members: 3, ..Arbitrary::default() };
+    let mut scenario = Scenario::calm().deploying(source, |interface| workload.generate(interface)).unwrap();
+    scenario.cheats = CHEATERS.map(|operator| (operator, cheats.to_vec())).into();
+    scenario
+}
+
+/// Also checks that the cheaters kept no bid out that was sent in good time.
+fn withstands(cheat: Cheat, paths: &[&str]) -> Staged {
+    let staged = stage(0, scenario(LANE, &[cheat]), async |_| {}).unwrap();
+    assert_took(&staged, paths);
+    assert!(staged.took("sheet-saved") > 0 && staged.took("sheet-refused") == 0);
+    staged
+}
+
+fn assert_took(staged: &Staged, paths: &[&str]) {
+    for path in paths {
+        assert!(staged.took(path) > 0, "{path:?} is not among {:#?}", staged.passed.paths);
+    }
+}
+
+fn assert_both_are_named(staged: &Staged) {
+    assert_eq!(staged.audits[0].1.named, CHEATERS.map(|operator| operator.to_string()));
+}
+
+/// How many such entries became final in the log and had no effect. Bytes that are no entry are `None`.
+fn rejected(staged: &Staged, is_such: impl Fn(Option<&Entry>) -> bool) -> usize {
+    let record = &staged.audits[0].0;
+    let mut ledger = bulkhead_protocol::ledger::Ledger::new(record.genesis.statement.clone()).unwrap();
+    let entries = record.log.iter().flat_map(|next| next.entries()).map(|bytes| codec::decode(bytes).ok());
+    let is_rejected = |entry: &Option<Entry>| {
+        entry.as_ref().is_none_or(|entry| ledger.apply(entry).is_err()) && is_such(entry.as_ref())
+    };
+    entries.filter(is_rejected).count()
+}
+
+fn rejected_seals(staged: &Staged) -> usize {
+    rejected(staged, |entry| matches!(entry, Some(Entry::Seal(_))))
+}
+
+fn seals_of_cheaters(staged: &Staged) -> usize {
+    let seals = staged.audits[0].0.shards.iter().flat_map(|shard| &shard.seals);
+    seals.filter(|seal| CHEATERS.contains(&seal.signer)).count()
+}
+
+/// Waits until the first round's bids are saved, and restarts these processes of operator 6.
+async fn restart(cluster: &Cluster, workers: &[Option<u16>], wipe: bool) {
+    while cluster.history.facts().fates.is_empty() {
+        cluster.world.sleep(Duration::from_millis(100)).await;
+    }
+    for &worker in workers {
+        let member = Member::Node(Node { operator: OperatorId(6), worker });
+        if wipe {
+            cluster.machine(&member).wipe();
+        }
+        cluster.boot(&member);
+    }
+}
+
+#[test]
+fn wrong_shares_triples_proofs_and_pad_keys_are_ignored_and_their_signers_named() {
+    assert_both_are_named(&withstands(Cheat::Lie, &["cheated: gave a wrong pad key", "joint-proofs"]));
+}
+
+#[test]
+fn lies_to_half_of_the_peers_are_named_too() {
+    assert_both_are_named(&withstands(Cheat::TwoFaced, &["cheated: voted for two results"]));
+}
+
+#[test]
+fn a_bid_whose_receipts_are_denied_counts() {
+    let staged = withstands(Cheat::Omit, &["cheated: gave a receipt and kept no sheet"]);
+    assert!(seals_of_cheaters(&staged) > 0);
+}
+
+#[test]
+fn falling_silent_halfway_stops_nobody() {
+    withstands(Cheat::Silent, &["cheated: fell silent halfway"]);
+}
+
+#[test]
+fn nor_does_walking_away_from_a_result() {
+    withstands(Cheat::SoreLoser, &["cheated: walked away from what it saw"]);
+}
+
+#[test]
+fn a_book_with_a_forged_copied_or_replayed_sheet_is_never_held() {
+    let forgeries = [
+        "cheated: forged a header",
+        "cheated: forged a withdrawal",
+        "cheated: copied a sheet to another party",
+        "cheated: replayed a sheet",
+    ];
+    let staged = withstands(Cheat::Forge, &forgeries);
+    assert_eq!(
+        (staged.took("cheated: had a book of its own making held"), seals_of_cheaters(&staged)),
+        (0, 0)
+    );
+    assert!(rejected_seals(&staged) > 0);
+}
+
+#[test]
+fn early_seals_close_no_window_and_leave_no_bid_out() {
+    let staged = withstands(Cheat::EarlySeal, &["cheated: sealed early"]);
+    assert!(rejected_seals(&staged) > 0 && seals_of_cheaters(&staged) > 0);
+}
+
+#[test]
+fn of_two_sealed_books_everyone_finds_the_one_in_the_log() {
+    let staged = withstands(Cheat::DoubleSeal, &["cheated: sealed two books", "search-book"]);
+    assert!(seals_of_cheaters(&staged) > 0);
+}
+
+#[test]
+fn a_seal_that_is_kept_back_changes_nothing_later() {
+    let staged = withstands(Cheat::LateSeal, &["cheated: submitted a seal after the agreement"]);
+    assert!(rejected_seals(&staged) > 0 && seals_of_cheaters(&staged) == 0);
+}
+
+#[test]
+fn holds_that_are_voided_cost_only_time() {
+    assert!(rejected_seals(&withstands(Cheat::Fickle, &["cheated: voided its own hold"])) > 0);
+}
+
+#[test]
+fn a_leaders_rubbish_has_no_effect_and_what_it_leaves_out_gets_in() {
+    assert!(rejected(&withstands(Cheat::BadLeader, &["cheated: proposed rubbish"]), |_| true) > 0);
+}
+
+#[test]
+fn two_leaders_in_a_row_that_look_alive_and_say_nothing_are_timed_out() {
+    withstands(Cheat::MuteLeader, &["cheated: kept its block to itself"]);
+}
+
+#[test]
+fn products_that_only_a_few_see_bring_out_proofs() {
+    withstands(Cheat::Favour, &["cheated: showed its products to a few", "joint-proofs"]);
+}
+
+#[test]
+fn nothing_counts_in_a_place_that_it_was_not_signed_for() {
+    let replays = [
+        "cheated: replayed a vector",
+        "cheated: replayed a hold",
+        "cheated: replayed a vote",
+        "cheated: replayed a head",
+        "cheated: replayed a receipt",
+        "cheated: replayed results",
+        "cheated: relayed an altered claim",
+    ];
+    withstands(Cheat::Replay, &replays);
+}
+
+#[test]
+fn false_evidence_gets_into_the_log_and_names_nobody() {
+    let staged = withstands(Cheat::Slander, &["cheated: submitted false evidence"]);
+    assert!(rejected(&staged, |entry| matches!(entry, Some(Entry::Evidence(_)))) > 0);
+    assert!(staged.audits[0].1.named.is_empty());
+}
+
+/// The cheaters help with nothing, so the cluster stands still until the operator is back.
+#[test]
+fn an_operator_that_restarts_comes_back_although_two_call_its_disk_old() {
+    let scenario = scenario(LANE, &[Cheat::Slander, Cheat::LateSeal, Cheat::MuteLeader]);
+    let staged = stage(0, scenario, async |cluster| restart(cluster, &[None, Some(0)], false).await).unwrap();
+    assert_took(&staged, &["cheated: called a current disk old", "control-grace", "intake-after-grace"]);
+}
+
+#[test]
+fn floods_stop_nobody_and_false_certificates_are_checked_once_a_window() {
+    let paths = ["cheated: flooded a worker", "cheated: flooded the log", "certificate-forged"];
+    let staged = withstands(Cheat::Flood, &paths);
+    // Each of six peers may check one from each cheater before every publication, and after the last.
+    assert!(staged.took("certificate-forged") <= 6 * 2 * (staged.audits[0].1.windows + 2));
+}
+
+#[test]
+fn a_spoilt_ceremony_leaves_the_old_epoch_and_wrong_seeds_are_not_taken() {
+    let mut scenario = scenario(LANE, &[Cheat::SpoilSeeds]);
+    scenario.policy.epoch_s = 2;
+    // The lost disk is the second fault.
+    scenario.cheats.pop_last();
+    let staged = stage(0, scenario, async |cluster| restart(cluster, &[None], true).await).unwrap();
+    assert_took(&staged, &["cheated: spoilt a ceremony", "cheated: lent wrong seeds", "seeds-recovered"]);
+    assert_eq!(staged.took("new-epoch"), 0);
+}
+
+/// Two operators help the bidder, by lying and by giving it receipts for sheets that they drop.
+fn bidders_named_for(trick: Trick, source: &str, path: &str) -> Vec<String> {
+    let mut scenario = scenario(source, &[Cheat::Omit, Cheat::Lie]);
+    scenario.rogues.insert((0, ROGUE), trick);
+    let staged = stage(0, scenario, async |_| {}).unwrap();
+    assert_took(&staged, &[path]);
+    assert_eq!(staged.took("sheet-refused"), 0);
+    staged.audits[0].1.named_bidders.iter().cloned().collect()
+}
+
+#[test]
+fn a_bidder_that_tells_two_halves_two_things_is_named() {
+    assert_eq!(bidders_named_for(Trick::Equivocate, LANE, "cheated: equivocated"), ["carrier-1"]);
+}
+
+#[test]
+fn a_bidder_that_commits_falsely_is_dropped_and_named() {
+    assert_eq!(
+        bidders_named_for(Trick::FalseCommitment, TENDER, "cheated: committed falsely"),
+        ["carrier-1"]
+    );
+}
+
+#[test]
+fn a_bidder_that_stops_at_four_receipts_splits_nobody() {
+    assert!(
+        bidders_named_for(Trick::FourReceipts, LANE, "cheated: stopped short of five receipts").is_empty()
+    );
+}
+
+#[test]
+fn a_bidder_that_floods_keeps_nobody_else_out() {
+    assert!(bidders_named_for(Trick::Flood, LANE, "cheated: flooded with bad sheets").is_empty());
+}
