@@ -22,6 +22,7 @@
 compile_error!("bit planes go on the wire as they lie in memory, which is taken to be little-endian");
 
 mod clear;
+mod coalition;
 mod evidence;
 mod excerpt;
 mod field;
@@ -44,6 +45,7 @@ mod tests;
 pub mod triples;
 
 pub use clear::InTheClear;
+pub use coalition::Coalition;
 pub use evidence::Evidence;
 pub use joint::{Carry, Joint};
 pub use kernel::Cpu;

@@ -35,7 +35,7 @@ impl Bidder {
         for party in workload.parties() {
             // The checks piece an auction's result together from all views, and need one that is whole.
             let focus = if bidders.is_empty() { Focus::EVERYTHING } else { Focus::OWN };
-            let (exchange, forgetful) = (exchange.clone(), random.random_bool(0.3));
+            let (exchange, forgetful) = (exchange.clone(), random.random_bool(0.3) && !punctual);
             bidders.insert(party, Self { exchange, party, forgetful, focus, agenda: BTreeMap::new() });
         }
         let mut moments = BTreeMap::new();

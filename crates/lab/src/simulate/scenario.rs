@@ -37,7 +37,7 @@ pub struct Scenario {
     pub exchanges: Vec<Arc<Exchange>>,
     pub cheats: BTreeMap<OperatorId, Vec<Cheat>>,
     pub rogues: BTreeMap<(DeploymentId, Party), Trick>,
-    /// Whether bidders send halfway through each window, and never race the close.
+    /// Whether bidders send just the workload's versions, halfway through each window, and never race the close.
     pub punctual: bool,
     /// Makes one more meddler for every process, for a test that wants to listen.
     pub listener: Option<Box<dyn Fn() -> Box<dyn Meddler>>>,

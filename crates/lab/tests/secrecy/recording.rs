@@ -1,0 +1,170 @@
+//! Listens at every operator, and puts what was opened back together.
+
+use bulkhead_joint::wire::Message as Joint;
+use bulkhead_lab::{
+    intercept::{Insider, Line, Meddler, Message, Peer},
+    simulate::{Cluster, Exchange, Scenario, Staged, stage},
+};
+use bulkhead_primitives::{AuctionId, Committee, Epoch, OperatorId, Party, Time, Window, codec};
+use bulkhead_protocol::feed::Feed;
+use bulkhead_sharing::{Carry, Coalition, GROUP_BITS, InTheClear, Rows, Seeds, Shares, opening};
+use bytes::Bytes;
+use futures::executor::block_on;
+use parking_lot::Mutex;
+use std::{collections::BTreeMap, sync::Arc};
+
+pub const GROUP_BYTES: usize = GROUP_BITS / 8;
+
+/// A frame that one of an operator's processes sent or got.
+pub struct Frame {
+    pub at: Time,
+    pub operator: OperatorId,
+    pub peer: Peer,
+    pub is_outgoing: bool,
+    pub message: Message,
+}
+
+pub struct Recording {
+    pub staged: Staged,
+    pub exchanges: Vec<Arc<Exchange>>,
+    pub frames: Vec<Frame>,
+}
+
+/// All that the operators opened while they computed one window.
+#[derive(Default)]
+pub struct Openings {
+    /// The left and the right sides of all ANDs, under their masks.
+    pub ands: [Vec<u8>; 2],
+    /// What the program itself opened, call by call.
+    pub others: Vec<Vec<u8>>,
+}
+
+struct Listener(Arc<Mutex<Vec<Frame>>>);
+
+impl Listener {
+    fn note(&self, insider: &Insider, line: &Line, is_outgoing: bool, message: Message) -> Vec<Message> {
+        let (at, operator, peer) = (insider.host.now(), insider.me, line.peer.clone());
+        self.0.lock().push(Frame { at, operator, peer, is_outgoing, message: message.clone() });
+        vec![message]
+    }
+}
+
+impl Meddler for Listener {
+    fn outgoing(&mut self, insider: &mut Insider, line: &Line, message: Message) -> Vec<Message> {
+        self.note(insider, line, true, message)
+    }
+
+    fn incoming(&mut self, insider: &mut Insider, line: &Line, message: Message) -> Vec<Message> {
+        self.note(insider, line, false, message)
+    }
+}
+
+impl Recording {
+    pub fn of(seed: u64, mut scenario: Scenario, script: impl AsyncFnOnce(&Cluster)) -> Self {
+        let (frames, exchanges) = (Arc::<Mutex<_>>::default(), scenario.exchanges.clone());
+        let shared = frames.clone();
+        scenario.listener = Some(Box::new(move || Box::new(Listener(shared.clone()))));
+        let staged = stage(seed, scenario, script).unwrap();
+        Self { staged, exchanges, frames: std::mem::take(&mut frames.lock()) }
+    }
+
+    /// The first so many operators, with the seeds that they gave their workers.
+    pub fn coalition(&self, members: u8, epoch: Epoch) -> Coalition {
+        let seeds = |member| {
+            self.frames.iter().find_map(|frame| match &frame.message {
+                Message::Feed(_, Feed::Seeds { epoch: of, seeds })
+                    if (frame.operator.0, *of) == (member, epoch) =>
+                {
+                    codec::decode::<Seeds>(seeds).ok()
+                }
+                _ => None,
+            })
+        };
+        Coalition((0..members).map(|member| seeds(member).unwrap()).collect())
+    }
+
+    /// Vectors do not say what they are for, but that follows from public values.
+    ///
+    /// # Panics
+    /// If more or less was opened than the program calls for.
+    pub fn openings(&self, window: Window) -> Openings {
+        let (opened, mut openings) = (self.opened(window), Openings::default());
+        let mut groups = opened.chunks(GROUP_BYTES);
+        for call in self.calls(window) {
+            match call {
+                Call::And(count) => {
+                    (0..2 * count).for_each(|side| openings.ands[side % 2].extend(groups.next().unwrap()));
+                }
+                Call::Open(count) => {
+                    openings.others.push((0..count).flat_map(|_| groups.next().unwrap()).copied().collect());
+                }
+            }
+        }
+        assert_eq!(groups.len(), 0);
+        openings
+    }
+
+    /// The values of a window's vectors, end to end.
+    fn opened(&self, window: Window) -> Vec<u8> {
+        let mut vectors = BTreeMap::<u32, BTreeMap<OperatorId, &Bytes>>::new();
+        for frame in self.frames.iter().filter(|frame| frame.is_outgoing) {
+            if let Message::Joint(shard, Joint::Vector { name, shares, .. }) = &frame.message
+                && shard.window == window
+            {
+                vectors.entry(name.index).or_default().insert(frame.operator, shares);
+            }
+        }
+        let open = |shares: &BTreeMap<OperatorId, &Bytes>| {
+            let points: Vec<_> = shares.iter().map(|(sender, shares)| (*sender, &shares[..])).collect();
+            opening::open(Committee::Seven, &points)
+                .unwrap()
+                .words()
+                .flat_map(u64::to_le_bytes)
+                .collect::<Vec<_>>()
+        };
+        vectors.values().flat_map(open).collect()
+    }
+
+    fn calls(&self, window: Window) -> Vec<Call> {
+        let Exchange { engine, workload, .. } = &*self.exchanges[window.deployment as usize];
+        let mut rehearsal = Rehearsal::default();
+        block_on(engine.clear(&engine.batch_of(workload, window).unwrap(), &mut rehearsal)).unwrap();
+        rehearsal.calls
+    }
+}
+
+/// With its length in groups.
+enum Call {
+    And(usize),
+    Open(usize),
+}
+
+#[derive(Default)]
+struct Rehearsal {
+    joint: InTheClear,
+    calls: Vec<Call>,
+}
+
+impl bulkhead_sharing::Joint for Rehearsal {
+    async fn and(&mut self, x: Shares, y: &Shares) -> Shares {
+        self.calls.push(Call::And(x.groups()));
+        self.joint.and(x, y).await
+    }
+
+    async fn open(&mut self, x: &Shares) -> Vec<u64> {
+        self.calls.push(Call::Open(x.groups()));
+        self.joint.open(x).await
+    }
+
+    fn random(&mut self, words: usize) -> Shares {
+        self.joint.random(words)
+    }
+
+    fn output_pad(&mut self, recipient: Party, auction: AuctionId, bytes: usize, to: &mut Rows) {
+        self.joint.output_pad(recipient, auction, bytes, to);
+    }
+
+    fn carry_pad(&mut self, which: Carry, auction: AuctionId, bytes: usize, to: &mut Rows) {
+        self.joint.carry_pad(which, auction, bytes, to);
+    }
+}

@@ -1,0 +1,42 @@
+//! What some operators can work out by pooling their seeds. For tests of secrecy: no node has a use for it.
+//!
+//! Each method takes off all of a mask that those seeds give. With t operators one seed's part stays on, and
+//! what is left must look random. With one more, what is left is the secret.
+
+use crate::{
+    BlockName, Seeds,
+    field::Small,
+    label::{Label, PadLabel, Part},
+    prf::Streams,
+};
+use bulkhead_primitives::{AuctionId, DeploymentId, Digest, Party, Window};
+use std::collections::BTreeMap;
+
+/// Its members' seeds, all of one epoch.
+pub struct Coalition(pub Vec<Seeds>);
+
+impl Coalition {
+    pub fn strip_sheet(&self, deployment: DeploymentId, party: Party, header: &Digest, bytes: &mut [u8]) {
+        self.streams(&Label::PadKey { deployment, party })
+            .add_to(PadLabel::Sheet { header }.start(), [bytes]);
+    }
+
+    pub fn strip_output(&self, window: Window, auction: AuctionId, party: Party, bytes: &mut [u8]) {
+        let streams = self.streams(&Label::PadKey { deployment: window.deployment, party });
+        streams.add_to(PadLabel::Output { window, auction }.start(), [bytes]);
+    }
+
+    /// Takes the masks off a block's ANDs: off all their left sides, and off all their right sides.
+    pub fn strip_ands(&self, block: BlockName, [left, right]: [&mut [u8]; 2]) {
+        let streams = self.streams(&Label::Triples { block });
+        streams.add_to(Part::A.start(), [left]);
+        streams.add_to(Part::B.start(), [right]);
+    }
+
+    fn streams(&self, label: &Label) -> Streams {
+        let keys =
+            self.0.iter().flat_map(|seeds| seeds.iter().map(|(holders, _)| holders).zip(seeds.derive(label)));
+        let keys: Vec<_> = keys.collect::<BTreeMap<_, _>>().into_values().collect();
+        Streams::new(&keys, keys.iter().map(|_| Small::ONE))
+    }
+}
