@@ -42,7 +42,10 @@ fn open(operator: usize, start: Start, disk: &[Bytes], ledger: &Ledger) -> Intak
 
 impl Bench {
     fn new(seed: u64) -> Self {
-        let ledger = fixtures::ledger(1);
+        Self::on(fixtures::ledger(1), seed)
+    }
+
+    fn on(ledger: Ledger, seed: u64) -> Self {
         let node = |operator| Node {
             intake: open(operator, Start::Fresh, &[], &ledger),
             disk: Vec::new(),
@@ -175,6 +178,30 @@ fn no_receipt_before_the_sync() {
     bench.nodes[4].is_disk_stalled = false;
     bench.deliver();
     assert!(bench.is_saved(&sheet));
+}
+
+#[test]
+fn no_hold_before_the_sync() {
+    let mut bench = Bench::new(0);
+    bench.nodes[1].is_disk_stalled = true;
+    let sheet = bench.sheet(0, 1);
+    assert!(!is_held(&mut bench, vec![sheet]));
+    bench.nodes[1].is_disk_stalled = false;
+    bench.drive(1);
+    assert!(bench.in_flight.iter().any(|(_, _, message)| matches!(message, Message::Held(_))));
+}
+
+#[test]
+fn a_shard_is_not_cleared_while_another_of_its_window_takes_bids() {
+    let mut bench = Bench::on(fixtures::ledger(2), 0);
+    bench.close(0..7);
+    assert_eq!(bench.ledger.seals(SHARD).len(), 5);
+    for signer in (0..5).map(OperatorId) {
+        bench.wait(10);
+        assert!(bench.nodes.iter().all(|node| node.agreed.is_none()));
+        bench.log(&Entry::Seal(fixtures::held_seal(&bench.ledger, SHARD.window.shard(1), signer)));
+    }
+    assert!(bench.agreed().is_empty());
 }
 
 #[test]

@@ -17,6 +17,7 @@
 //! crash leaves of unsynced writes. Any address can be listened on, by one listener at a time.
 //! Set `BULKHEAD_LOG` (say to `bulkhead=debug`) to see the nodes' logs, stamped with virtual time.
 
+pub mod damage;
 mod disk;
 mod executor;
 mod logging;

@@ -4,12 +4,13 @@
 mod exchange;
 
 use bulkhead_client::{Client, Config, Error, Fate, Focus, Order};
-use bulkhead_primitives::{OperatorId, Outcome, SecretKey, Signed, codec};
+use bulkhead_primitives::{OperatorId, Outcome, SecretKey, Signed, codec, merkle};
 use bulkhead_protocol::{
     bidder::Reply,
     incarnation::{Incarnation, Scope},
     motion::Change,
     receipt::Basis,
+    results::results_tree,
     sheet::Refusal,
 };
 use bulkhead_simulator::Simulation;
@@ -159,6 +160,55 @@ fn two_operators_that_lie_about_everything_and_answer_first_change_nothing() {
         let with_fuel = Some(json!({"linehaul": 300, "fuel": 1, "transit": 1}));
         assert_eq!(send(&carrier, Order { value: with_fuel, ..offer(2, 0) }).await, Fate::Saved);
         assert_eq!(exchange.results(&carrier).await, [(2, won(500))]);
+    });
+}
+
+#[test]
+fn results_that_fit_a_head_which_five_did_not_sign_are_not_believed() {
+    test(|exchange| async move {
+        set_reserves(&exchange, 500).await;
+        let forgeries = Arc::new(parking_lot::Mutex::new(0));
+        let counted = forgeries.clone();
+        let lie: Lie = Arc::new(move |operator, mut reply| {
+            let Reply::Results(excerpt) = &mut reply else { return Some(reply) };
+            if operator.0 >= 2 {
+                return (*counted.lock() >= 2).then_some(reply);
+            }
+            excerpt.results[0].outcome = Outcome::Abort { guilty: SHIPPER };
+            let (tree, publication) = (results_tree(&excerpt.results), &mut excerpt.publication);
+            (publication.cleared.results, excerpt.proof) = (tree.root(), tree.prove([0]));
+            publication.head.statement.shards = merkle::Tree::new(vec![publication.cleared.leaf()]).root();
+            assert!(excerpt.is_covered(1));
+            *counted.lock() += 1;
+            Some(reply)
+        });
+        let carrier = exchange.client_hearing(CARRIER, lie).await;
+        assert_eq!(send(&carrier, offer(0, 400)).await, Fate::Saved);
+        assert_eq!(exchange.results(&carrier).await, [(0, won(500))]);
+        assert!(*forgeries.lock() >= 2);
+    });
+}
+
+#[test]
+fn a_damaged_disk_may_stop_a_bidder_but_never_makes_it_panic() {
+    test(|exchange| async move {
+        let (machine, random) = (exchange.machine(CARRIER), &mut exchange.world.rng());
+        let carrier = exchange.client(CARRIER).await;
+        assert_eq!(send(&carrier, offer(0, 400)).await, Fate::Saved);
+        carrier.flush().await.unwrap();
+        let (sound, mut refusals) = (machine.image(), 0);
+        for _ in 0..300 {
+            machine.restore(&sound);
+            machine.damage_a_record(random).await.unwrap();
+            let go_on = async {
+                let carrier = Client::start(machine.boot(), exchange.config(CARRIER)).await?;
+                carrier.sheets(0).await?;
+                carrier.submit(WINDOW, vec![offer(0, 300)]).await
+            };
+            let outcome = exchange.world.host().timeout(Duration::from_secs(1), go_on).await;
+            refusals += usize::from(matches!(outcome, Some(Err(_))));
+        }
+        assert!((30..270).contains(&refusals), "{refusals}");
     });
 }
 

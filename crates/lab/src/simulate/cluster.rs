@@ -106,9 +106,10 @@ impl Cluster {
             Member::Node(node) => self.node(&host, *node),
             Member::Bidder(bidder) => self.bidder(&host, bidder.clone(), member.name()),
         };
+        let may_stop = matches!(member, Member::Node(node) if self.scenario.may_stop == Some(node.operator));
         host.spawn(async move {
             if let Err(error) = process.await {
-                if !machine.has_refused_a_write() {
+                if !may_stop && !machine.has_refused_a_write() {
                     history.accuse(format!("{} stopped: {error:#}", machine.name()));
                 }
                 machine.crash();

@@ -41,6 +41,8 @@ pub struct Scenario {
     pub punctual: bool,
     /// Makes one more meddler for every process, for a test that wants to listen.
     pub listener: Option<Box<dyn Fn() -> Box<dyn Meddler>>>,
+    /// An operator whose processes may end with an error, since a test damages their disks.
+    pub may_stop: Option<OperatorId>,
     pub weather: Weather,
     pub flush_time_max: Duration,
     pub faults: Vec<Fault>,
@@ -81,6 +83,7 @@ impl Scenario {
             rogues: BTreeMap::new(),
             punctual: false,
             listener: None,
+            may_stop: None,
         };
         if seed >= Trick::FIRST_SEED && random.random() {
             scenario.rogues = draw_rogues(&scenario.exchanges, random);

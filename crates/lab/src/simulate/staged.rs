@@ -29,6 +29,7 @@ impl Scenario {
             rogues: Default::default(),
             punctual: true,
             listener: None,
+            may_stop: None,
             weather: Weather::CALM,
             flush_time_max: Duration::from_millis(1),
             faults: Vec::new(),

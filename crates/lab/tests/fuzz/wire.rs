@@ -1,0 +1,128 @@
+//! As many operators as may cheat send garbled copies of all that they send, to peers and to bidders.
+
+use crate::{garble::garbled, scenario, seeds, survive};
+use bulkhead_control::message::Message as Control;
+use bulkhead_intake::Message as Intake;
+use bulkhead_joint::wire::{Message as Joint, Part};
+use bulkhead_lab::intercept::{Insider, Line, Meddler, Message, Peer};
+use bulkhead_log::Message as Log;
+use bulkhead_primitives::{OperatorId, Signed, Statement, codec};
+use bulkhead_protocol::{bidder::Reply, ledger::Entry};
+use bulkhead_sharing::opening::Vector;
+use bulkhead_simulator::damage::damaged;
+use bulkhead_worker::wire::Note;
+use rand::RngExt;
+use std::sync::Arc;
+
+struct Garbler {
+    cheaters: Vec<OperatorId>,
+    /// Of frames that get a garbled copy, and of copies that are mere damaged bytes. Those often end a link.
+    shares: (f64, f64),
+}
+
+impl Meddler for Garbler {
+    fn outgoing(&mut self, insider: &mut Insider, line: &Line, message: Message) -> Vec<Message> {
+        self.meddle(insider, message, line.peer != Peer::Own)
+    }
+
+    /// A cheater's node also hears garbled bidders and administrators. It may misbehave for it, but not panic.
+    fn incoming(&mut self, insider: &mut Insider, line: &Line, message: Message) -> Vec<Message> {
+        self.meddle(insider, message, matches!(line.peer, Peer::Outsider(_)))
+    }
+}
+
+impl Garbler {
+    fn meddle(&self, insider: &mut Insider, message: Message, is_target: bool) -> Vec<Message> {
+        // The first ceremony needs everybody to behave.
+        let is_founded = insider.ledger.as_ref().is_some_and(|ledger| ledger.height() > 0);
+        let is_cheating = is_target && is_founded && self.cheaters.contains(&insider.me);
+        if !is_cheating || !insider.random.random_bool(self.shares.0) {
+            return vec![message];
+        }
+        let copy = match insider.random.random_bool(self.shares.1) {
+            true => Some(Message::Other(damaged(&message.encode(), &mut insider.random))),
+            false => garble(insider, &message),
+        };
+        copy.iter().for_each(|_| tracing::info!(path = "garbled"));
+        // The copy goes first, since a node often heeds only the first word on a matter.
+        copy.into_iter().chain([message]).collect()
+    }
+}
+
+fn garble(insider: &mut Insider, message: &Message) -> Option<Message> {
+    let random = &mut insider.random;
+    let mut copy = match message {
+        Message::Log(Log::Entry { tip, entry }) => {
+            let entry = codec::encode(&garbled::<Entry>(&codec::decode(entry).ok()?, random)?);
+            Message::Log(Log::Entry { tip: *tip, entry })
+        }
+        Message::Log(Log::Engine(channel, bytes)) => Message::Log(Log::Engine(*channel, damaged(bytes, random))),
+        Message::Log(log) => Message::Log(garbled(log, random)?),
+        Message::Control(control) => Message::Control(garbled(control, random)?),
+        Message::Note(note) => Message::Note(garbled(note, random)?),
+        Message::Request(request) => Message::Request(garbled(request, random)?),
+        Message::Reply(reply) => Message::Reply(garbled(reply, random)?),
+        Message::Joint(shard, joint) => {
+            let (shard, mut copy) = garbled(&(*shard, joint.clone()), random)?;
+            if let (Some(bulk), Some(original)) = (copy.bulk_mut(), joint.clone().bulk_mut()) {
+                *bulk = if random.random() { original.clone() } else { damaged(original, random) };
+            }
+            Message::Joint(shard, copy)
+        }
+        Message::Other(frame) => Message::Other(damaged(frame, random)),
+        Message::Feed(..) | Message::Report(_) => return None,
+    };
+    sign_again(insider, &mut copy);
+    Some(copy)
+}
+
+/// Nonsense under a good signature goes further than nonsense under a bad one.
+fn sign_again(insider: &Insider, message: &mut Message) -> Option<()> {
+    match message {
+        Message::Control(Control::Head(head)) => sign(insider, head),
+        Message::Note(Note::Vote(vote)) => sign(insider, vote),
+        Message::Note(Note::Intake(_, Intake::Held(hold))) => sign(insider, hold),
+        Message::Reply(Reply::Receipt(receipt)) => sign(insider, &mut receipt.promise),
+        Message::Joint(_, Joint::Vector { name, signature, shares }) => {
+            *signature = insider.sign(Vector::of(*name, shares))?.signature;
+        }
+        Message::Joint(_, Joint::Block { part: Part::Claim { claim, .. }, .. }) => {
+            sign(insider, Arc::make_mut(claim));
+        }
+        Message::Joint(_, Joint::Block { part: Part::Answers(answers), .. }) => {
+            answers.iter_mut().for_each(|(_, answer)| sign(insider, answer));
+        }
+        Message::Log(Log::Entry { entry, .. }) => {
+            let mut decoded = codec::decode(entry).ok()?;
+            match &mut decoded {
+                Entry::Incarnation(incarnation) => sign(insider, incarnation),
+                Entry::Seal(held) => sign(insider, &mut held.seal),
+                _ => {}
+            }
+            *entry = codec::encode(&decoded);
+        }
+        _ => {}
+    }
+    Some(())
+}
+
+fn sign<T: Statement + Clone>(insider: &Insider, signed: &mut Signed<T>) {
+    if let Some(again) = insider.sign(signed.statement.clone()) {
+        signed.signature = again.signature;
+    }
+}
+
+#[test]
+fn garbled_frames_harm_nobody() {
+    for seed in seeds(0..6) {
+        let mut scenario = scenario(seed);
+        let (size, faults) = (scenario.committee.size() as u64, scenario.committee.faults() as u64);
+        let cheaters: Vec<_> = (0..faults).map(|nth| OperatorId(((seed + nth) % size) as u8)).collect();
+        let shares = [(1.0, 0.0), (0.3, 0.02), (0.1, 0.5)][seed as usize % 3];
+        scenario.cheats = cheaters.iter().map(|&cheater| (cheater, Vec::new())).collect();
+        scenario.listener = Some(Box::new(move || Box::new(Garbler { cheaters: cheaters.clone(), shares })));
+        let garbled = survive(seed, scenario, async |_| ()).took("garbled");
+        println!("{garbled} frames");
+        assert!(garbled > 100);
+    }
+}
