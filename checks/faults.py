@@ -71,6 +71,8 @@ SCHEDULES = [
     Schedule("workers-in-clearing", "capacity", 2, "rollback:1.2@0.1+1 isolate:4.0@-0.3+4", "--workers 3"),
     Schedule("cold-and-two-faced", "lane", 1, "two-faced:1 kill:2@-1", "--cold"),
     Schedule("far-apart", "lane", 2, "lie:3 isolate:6@-0.5+5", "--rtt-ms 60 --mbit 1000"),
+    # Its rush lasts 3 s, so most of that is held to `timely`.
+    Schedule("long-rush", "lane", 1, "kill:leader@-2.5 wipe:1@-1.8+1", window_s=60),
     Schedule("full-speed", "tender", 2, "omit:1 wipe:2@0.1+1", window_s=None),
     Schedule("three-cut-off", "lane", 2, each("isolate", (0, 3, 5), "@-2+7"), many_faulty=True, outage=True),
     Schedule("three-paused", "tender", 2, each("pause", (1, 2, 6), "@-0.4+5"), many_faulty=True, outage=True),

@@ -6,6 +6,7 @@ mod cheaters;
 mod cluster;
 mod faults;
 mod limits;
+mod masks;
 
 use bulkhead_joint::wire::{Message, Part};
 
