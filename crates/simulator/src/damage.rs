@@ -48,7 +48,11 @@ impl Machine {
         let host = self.boot();
         if let Some(name) = host.journals().await?.into_iter().choose(random) {
             let (old, mut records) = host.open_journal(&name).await?;
-            records.iter_mut().choose(random).into_iter().for_each(|record| *record = damaged(record, random));
+            records
+                .iter_mut()
+                .choose(random)
+                .into_iter()
+                .for_each(|record| *record = damaged(record, random));
             old.destroy().await?;
             let (mut new, _) = host.open_journal(&name).await?;
             records.into_iter().for_each(|record| new.append(record));

@@ -35,7 +35,8 @@ async fn rot(cluster: &Cluster) {
 
 #[test]
 fn a_damaged_disk_harms_nobody_else() {
-    for seed in seeds(0..6) {
+    // 17 made the log's store allocate 512 GiB.
+    for seed in seeds([0, 1, 2, 3, 4, 17]) {
         let mut scenario = scenario(seed);
         (scenario.cheats, scenario.may_stop) = ([(VICTIM, Vec::new())].into(), Some(VICTIM));
         let damaged = survive(seed, scenario, rot).took("damaged");

@@ -8,15 +8,14 @@ mod garble;
 mod wire;
 
 use bulkhead_lab::simulate::{Cluster, Scenario, Size, Staged, stage};
-use std::ops::Range;
 
 /// A whole small cluster, its disks included, needs a fraction of this. One believed 32-bit length does not.
 const MEMORY_MAX: u64 = 256 << 20;
 
-fn seeds(usual: Range<u64>) -> Range<u64> {
-    let Ok(chosen) = std::env::var("BULKHEAD_FUZZ") else { return usual };
+fn seeds(usual: impl IntoIterator<Item = u64>) -> Vec<u64> {
+    let Ok(chosen) = std::env::var("BULKHEAD_FUZZ") else { return usual.into_iter().collect() };
     let (first, end) = chosen.split_once("..").expect("a range of seeds");
-    first.parse().expect("a seed")..end.parse().expect("a seed")
+    (first.parse().expect("a seed")..end.parse().expect("a seed")).collect()
 }
 
 /// Some programs on some cluster, with no trouble yet.

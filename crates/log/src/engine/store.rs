@@ -89,8 +89,8 @@ impl Store {
         let mut files = Files::new();
         for &generation in &old {
             for record in host.open_journal(&journal_name(generation)).await?.1 {
-                let change = codec::decode::<Change>(&record);
-                change.map_err(|_| Error::Damaged("a vote cannot be read".into()))?.apply(&mut files);
+                let change = codec::decode::<Change>(&record).ok().filter(|change| change.is_sane(&files));
+                change.ok_or_else(|| Error::Damaged("a vote cannot be read".into()))?.apply(&mut files);
             }
         }
         let generation = old.last().map_or(0, |last| last + 1);
@@ -132,6 +132,16 @@ impl Store {
 }
 
 impl Change {
+    /// The engine writes its files from start to end, so a change far beyond the end is damage.
+    fn is_sane(&self, files: &Files) -> bool {
+        match self {
+            Self::Write { name, offset: place, .. } | Self::Resize { name, length: place } => {
+                *place <= files.get(name).map_or(0, Vec::len) + JOURNAL_BYTES_MAX
+            }
+            Self::Start(_) | Self::Remove { .. } => true,
+        }
+    }
+
     fn apply(self, files: &mut Files) {
         match self {
             Self::Start(all) => *files = all,
@@ -208,6 +218,17 @@ impl File for Handle {
 mod tests {
     use super::*;
     use bulkhead_simulator::Simulation;
+
+    #[test]
+    fn a_damaged_length_is_refused_and_not_allocated() {
+        Simulation::new(0).run(async |world| {
+            let machine = world.machine("a");
+            let mut store = Store::open(&machine.boot()).await.unwrap();
+            store.journal.append(codec::encode(&Change::Resize { name: "view".into(), length: usize::MAX }));
+            store.journal.sync().await.unwrap();
+            assert!(matches!(Store::open(&machine.boot()).await, Err(Error::Damaged(_))));
+        });
+    }
 
     #[test]
     fn what_was_flushed_survives_a_crash_and_compacting_frees_the_rest() {
