@@ -104,6 +104,12 @@ impl Wires {
         self.state.lock().cuts.get(from).and_then(|cuts| cuts.get(to)).is_some_and(|&cuts| cuts > 0)
     }
 
+    pub fn is_listening(&self, machine: &str) -> bool {
+        let listeners =
+            self.state.lock().listeners.values().filter_map(std::sync::Weak::upgrade).collect::<Vec<_>>();
+        listeners.iter().any(|it| *it.port.machine == *machine && it.port.process.is_alive())
+    }
+
     fn listener(&self, address: &str) -> Option<Arc<Listening>> {
         self.state
             .lock()

@@ -17,7 +17,7 @@ use std::{
 
 /// A writer waits while so much is unread, as it would for a socket's buffers.
 const UNREAD_BYTES_MAX: usize = 4 << 20;
-/// How long it can take to notice that a peer has lost power.
+/// How long it can take to notice that a peer has lost power, unless it is back and we write to it.
 const NOTICE_MAX: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
@@ -53,7 +53,7 @@ pub fn pair(a: (&Port, &PublicKey), b: (&Port, &PublicKey)) -> (Connection, Conn
             reader: Box::new(Inward { port: port.clone(), pipe: inward.clone(), timer: None }),
             writer: Box::new(Outward {
                 port: port.clone(),
-                to: far.machine.clone(),
+                far: far.clone(),
                 pipe: outward.clone(),
                 back: inward.clone(),
             }),
@@ -99,7 +99,7 @@ impl Drop for Inward {
 
 struct Outward {
     port: Port,
-    to: Arc<str>,
+    far: Port,
     pipe: Arc<Pipe>,
     back: Arc<Pipe>,
 }
@@ -112,7 +112,10 @@ impl Outward {
         let first = flow.latest.is_none();
         let lost = cut || executor.chance(weather.loss);
         let arrival = executor.elapsed() + executor.span_in(&weather.delay);
-        if flow.end.is_some() || (lost && first) || executor.chance(weather.reset) {
+        // A machine that has come back answers the first frame of an old connection with a reset.
+        let is_disowned =
+            !lost && !self.far.process.is_alive() && self.far.wires.is_listening(&self.far.machine);
+        if flow.end.is_some() || is_disowned || (lost && first) || executor.chance(weather.reset) {
             drop(flow);
             self.pipe.end_at(arrival);
             self.back.end_at(arrival);
@@ -146,7 +149,7 @@ impl Writer for Outward {
             })
             .await;
             let Port { wires, machine, .. } = &self.port;
-            let (weather, cut) = (wires.weather_of(machine), wires.is_cut(machine, &self.to));
+            let (weather, cut) = (wires.weather_of(machine), wires.is_cut(machine, &self.far.machine));
             let outcome = frames.into_iter().try_for_each(|frame| self.send(frame, &weather, cut));
             self.pipe.reader.wake();
             outcome
