@@ -2,8 +2,12 @@
 
 use crate::scattered::Scattered;
 use bulkhead_compiler::{Options, compile};
-use bulkhead_engine::{Engine, Shape, rehearse, rehearse_with};
+use bulkhead_engine::{Cleared, Engine, Shape, rehearse, rehearse_with};
+use bulkhead_primitives::Window;
+use bulkhead_sharing::InTheClear;
 use bulkhead_workload::{Arbitrary, Tidewater, Workload, compare, evaluate};
+use futures::executor::block_on;
+use rand::{RngExt, SeedableRng, rngs::StdRng};
 use std::{
     fs,
     path::{Path, PathBuf},
@@ -131,5 +135,37 @@ fn the_four_rules_on_tiny_batches() {
         let plan =
             Arbitrary { auctions: 1 + seed as u32 % 6, members: 3, slots: 2, seed, ..Arbitrary::default() };
         check(name, &rule(name), |engine| plan.generate(engine.program().interface()));
+    }
+}
+
+/// A bidder can put any bytes in a bid. If some could not be cleared, or gave another bidder outputs that it could
+/// not read, one bidder could stop a deployment for good.
+#[test]
+fn every_example_clears_whatever_bytes_are_bid() {
+    let mut random = StdRng::seed_from_u64(0);
+    for path in programs(&folder()) {
+        let engine = engine(&fs::read_to_string(&path).unwrap(), false);
+        let interface = engine.program().interface();
+        let (workload, mut carries) = (Arbitrary::default().generate(interface), Vec::new());
+        for stage in (0..).take(interface.stages.len()) {
+            let mut batch = engine.batch_of(&workload, Window { deployment: 0, round: 0, stage }).unwrap();
+            batch
+                .auctions
+                .iter_mut()
+                .zip(carries.drain(..))
+                .for_each(|(auction, carry)| auction.carry = carry);
+            for byte in
+                batch.inputs.iter_mut().flat_map(|bids| bids.clear.iter_mut().chain(&mut bids.sealed[0]))
+            {
+                *byte = [*byte, u8::MAX, random.random()][random.random_range(0..3)];
+            }
+            let mut joint = InTheClear::new(stage.into());
+            let endings = block_on(engine.clear(&batch, &mut joint)).unwrap();
+            for (auction, Cleared { outcome, carry }) in batch.auctions.iter().zip(endings) {
+                let unmask = |party, bytes: &mut [u8]| joint.open_output(party, auction.number, bytes);
+                assert!(engine.verdict(batch.window, auction, outcome, unmask).is_ok(), "{}", path.display());
+                carries.push(carry);
+            }
+        }
     }
 }
