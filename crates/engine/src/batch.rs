@@ -21,6 +21,13 @@ pub struct Auction {
     pub carry: Vec<u8>,
 }
 
+impl Auction {
+    /// One that an earlier round had, and this one has not.
+    pub fn unlisted(number: AuctionId, carry: Vec<u8>) -> Self {
+        Self { number, carry, ..Self::default() }
+    }
+}
+
 /// The standing bids for one input: auction by auction as in the batch, and within each in bidder order.
 #[derive(Clone, Default)]
 pub struct Bids {

@@ -54,8 +54,11 @@ pub enum Error {
     NotAGiver,
     #[error("the {0} does not fit this program")]
     Malformed(&'static str),
-    #[error("the program builds a list that is too long to run")]
+    /// [`Engine::clear`] never returns this or the next. It aborts the auctions that are the cause.
+    #[error("the program builds a list, or runs a loop, that is too long")]
     TooLarge,
+    #[error("the program turns out too large after releasing what may follow from a random value")]
+    TooLargeToRetry,
     /// A fault in the compiler.
     #[error("the compiled program is not valid: {0}")]
     Invalid(&'static str),

@@ -35,11 +35,10 @@ pub fn rehearse_with<J: Joint>(
         lines.extend(workload.listings(round).iter().map(|listing| Line::new(round, listing.auction)));
         for stage in (0..).take(interface.stages.len()) {
             let mut batch = engine.batch_of(workload, Window { deployment: 0, round, stage })?;
-            batch
-                .auctions
-                .iter_mut()
-                .zip(carries.drain(..))
-                .for_each(|(auction, carry)| auction.carry = carry);
+            let mut inherited = std::mem::take(&mut carries).into_iter();
+            batch.auctions.iter_mut().zip(&mut inherited).for_each(|(auction, carry)| auction.carry = carry);
+            let unlisted = (batch.auctions.len() as AuctionId..).zip(inherited);
+            let unlisted: Vec<_> = unlisted.map(|(number, carry)| Auction::unlisted(number, carry)).collect();
             let mut joint = joint(joints.len() as u64);
             let endings = block_on(engine.clear(&batch, &mut joint))?;
             for ((auction, Cleared { outcome, carry }), line) in
@@ -49,6 +48,7 @@ pub fn rehearse_with<J: Joint>(
                 line.record(interface, engine.verdict(batch.window, auction, outcome, unmask)?);
                 carries.push(carry);
             }
+            carries.extend(block_on(engine.pass_on(&unlisted, &mut joint))?);
             joints.push(joint);
         }
     }

@@ -47,7 +47,7 @@ pub struct Auction<'a> {
 pub type Watcher<'a> = &'a dyn Fn(&Statement, &[Value]);
 
 impl<'a> Auction<'a> {
-    /// `state` is what the auction of this number left in the round before, if there was one.
+    /// `state` is what the last auction of this number left, if there was one.
     pub fn new(
         program: &'a Program,
         number: AuctionId,

@@ -33,7 +33,8 @@ pub struct Record {
     pub carry: Carry,
 }
 
-/// What each of a shard's auctions hands on to the next window, in order. Its secrets are under a pad.
+/// What each of a shard's auctions hands on to the next window, in order, and after them the state of those
+/// that only earlier rounds listed. Its secrets are under a pad.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Carry(pub Vec<Bytes>);
 

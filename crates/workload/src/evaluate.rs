@@ -65,6 +65,7 @@ pub fn evaluate(program: &Program, workload: &Workload, seed: u64) -> Vec<Line> 
             states.push(auction.into_state());
             lines.push(line);
         }
+        states.extend(inherited);
     }
     lines
 }

@@ -62,6 +62,6 @@ impl fmt::Display for Cost {
         let Self { auctions, bids, and_gates, depth, sent_bytes } = *self;
         let megabytes = sent_bytes as f64 / 1e6;
         write!(f, "For {auctions} auctions of {bids} bids: {and_gates} AND gates, in {depth} exchanges ")?;
-        write!(f, "among the operators, each of which sends {megabytes:.1} MB.")
+        write!(f, "among the operators. Each operator sends {megabytes:.1} MB in all.")
     }
 }

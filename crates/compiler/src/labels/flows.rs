@@ -69,6 +69,11 @@ impl Labels {
         };
         program.visit(|statement| labels.statement(program, statement));
         labels.solve();
+        let Self { parties, solution, least, .. } = &mut labels;
+        parties.doubt(|var| {
+            let label = &solution[var.index()];
+            !label.is_public() && !label.corrupters.implies(&least.corrupters)
+        });
         labels
     }
 

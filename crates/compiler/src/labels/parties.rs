@@ -80,7 +80,8 @@ pub struct Parties {
     /// What a name is called after the body, `Sort` or `Group` that is known by this variable.
     successors: BTreeMap<(Var, Name), Name>,
     bodies: BTreeMap<Var, Scope>,
-    facts: BTreeMap<Name, Fact>,
+    /// Each with the result of the statement that makes it true, if a giver could run that statement.
+    facts: BTreeMap<Name, (Fact, Option<Var>)>,
     /// The lists of groups (depth 2) and the groups (depth 1). No group is empty.
     groups: BTreeMap<Var, u8>,
     /// A principal is a party, and perhaps a condition without which it is nobody.
@@ -142,11 +143,16 @@ impl Parties {
         (!interface.roles[usize::from(role)].family).then(|| self.constant(interface, word))
     }
 
+    /// Drops what is known only because some variable is computed as written, where a cheater could send other bits.
+    pub fn doubt(&mut self, may_be_sent: impl Fn(Var) -> bool) {
+        self.facts.retain(|_, (_, ground)| !ground.is_some_and(&may_be_sent));
+    }
+
     /// All the principals that a party is known to be wherever a condition holds.
     pub fn identities(&mut self, party: Name, when: Option<Name>) -> Vec<Principal> {
         let conditions = self.implied(when);
         let names = std::iter::successors(Some(party), |name| match self.facts.get(name) {
-            Some(&Fact::EqualWhere(other, condition)) if conditions.contains(&condition) => Some(other),
+            Some(&(Fact::EqualWhere(other, condition), _)) if conditions.contains(&condition) => Some(other),
             _ => None,
         });
         let mut identities = Vec::new();
@@ -162,7 +168,7 @@ impl Parties {
         let mut implied = Vec::from_iter(condition);
         let mut next = 0;
         while next < implied.len() && implied.len() < MAX_CONJUNCTS {
-            if let Some(&Fact::Both(left, right)) = self.facts.get(&implied[next]) {
+            if let Some(&(Fact::Both(left, right), _)) = self.facts.get(&implied[next]) {
                 implied.extend(
                     [left, right].into_iter().filter(|part| !implied.contains(part)).collect::<Vec<_>>(),
                 );
@@ -174,7 +180,8 @@ impl Parties {
 
     /// What is known of a name holds of its successor too, if the names in it have successors.
     fn pass_on_fact(&mut self, from: Name, to: Name, crossing: Crossing) -> Option<()> {
-        let fact = match *self.facts.get(&from)? {
+        let (fact, ground) = *self.facts.get(&from)?;
+        let fact = match fact {
             Fact::Both(left, right) => {
                 Fact::Both(self.cross_name(left, crossing)?, self.cross_name(right, crossing)?)
             }
@@ -182,7 +189,7 @@ impl Parties {
                 Fact::EqualWhere(self.cross_name(other, crossing)?, self.cross_name(condition, crossing)?)
             }
         };
-        self.facts.entry(to).or_insert(fact);
+        self.facts.entry(to).or_insert((fact, ground));
         Some(())
     }
 
@@ -287,7 +294,8 @@ impl Parties {
             None => self.own_names(program, results, scope),
         }
         if let Some(fact) = self.fact(program, op) {
-            self.facts.insert(self.name(results[0]), fact);
+            let ground = (!matches!(op, Op::Declassify { .. })).then_some(results[0]);
+            self.facts.insert(self.name(results[0]), (fact, ground));
         }
     }
 

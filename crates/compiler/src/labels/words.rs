@@ -91,6 +91,9 @@ impl<'a> Words<'a> {
             Member::This(party) => match self.party(labels, party).as_str() {
                 "sender" => "the bid's sender".into(),
                 "each" => "the row's own party".into(),
+                name if self.is_impostor(labels, party, name) => {
+                    format!("whichever party the program calls `{name}` in place of the real one")
+                }
                 name => format!("`{name}`"),
             },
             Member::Any(role) => format!("any {}", self.role(role)),
@@ -107,6 +110,15 @@ impl<'a> Words<'a> {
     fn unconceded<'f>(&self, formula: &'f Formula) -> impl Iterator<Item = &'f Coalition> + use<'f> {
         let tolerated = self.program.interface.committee.faults();
         formula.coalitions().iter().filter(move |coalition| usize::from(coalition.operators) <= tolerated)
+    }
+
+    /// Whether a variable has taken the name of a parameter or a role, which a reader would take it for.
+    fn is_impostor(&self, labels: &Labels, party: Principal, name: &str) -> bool {
+        let interface = &self.program.interface;
+        let parameters = interface.parameters.iter().map(|parameter| &parameter.name);
+        let single = interface.roles.iter().filter(|role| !role.family).map(|role| &role.name);
+        matches!(labels.parties.origin(labels.parties.party_of(party)), Meaning::Variable(_))
+            && parameters.chain(single).any(|taken| taken.eq_ignore_ascii_case(name))
     }
 
     fn role(&self, role: u8) -> &str {

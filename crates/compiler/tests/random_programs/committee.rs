@@ -5,11 +5,11 @@
 
 use crate::central::RANDOM_WORD;
 use bulkhead_compiler::{Compiled, Mechanism};
-use bulkhead_engine::{Cleared, Engine};
+use bulkhead_engine::{Batch, Cleared, Engine, Seat};
 use bulkhead_language::ir::Op;
 use bulkhead_primitives::{AuctionId, Outcome, Party, Window};
 use bulkhead_sharing::{Carry, Joint, Rows, Shares};
-use bulkhead_workload::{Line, Workload};
+use bulkhead_workload::{Line, Row, Workload};
 use futures::FutureExt;
 use rand::{RngExt, rngs::StdRng, seq::SliceRandom};
 use std::{
@@ -84,7 +84,8 @@ impl Operator<'_> {
                     .zip(carries.drain(..))
                     .for_each(|(auction, carry)| auction.carry = carry);
                 for (input, bids) in batch.inputs.iter().enumerate() {
-                    self.see(if is_only_a_hash(engine.program(), input) { &[] } else { &bids.clear });
+                    let hidden = !bids.clear.is_empty() && is_only_a_hash(engine, &workload, &batch, input);
+                    self.see(if hidden { &[] } else { &bids.clear });
                 }
                 let endings = engine.clear(&batch, &mut self).await.expect("a small batch clears");
                 for ((auction, Cleared { outcome, carry }), line) in
@@ -126,7 +127,31 @@ impl Operator<'_> {
 }
 
 /// The hash in a commitment changes with the bid, and shows nothing of it while the nonce stays sealed.
-fn is_only_a_hash(compiled: &Compiled, input: usize) -> bool {
+///
+/// The compiler is not taken at its word: the clear part must be one hash long, and all of it must change with
+/// the nonce, which it must not hold.
+fn is_only_a_hash(engine: &Engine, workload: &Workload, batch: &Batch, input: usize) -> bool {
+    let is_masked = |row: &Row| {
+        let (Some(bid), Some(auction)) = (&row.words, batch.auctions.get(row.auction as usize)) else {
+            return true;
+        };
+        let seat = Seat {
+            window: batch.window,
+            auction: row.auction,
+            parameters: &auction.parameters,
+            party: row.party,
+        };
+        let [one, other] = [1, 2].map(|byte| {
+            engine.prepare_words(&seat, input, row.slot, bid, &[byte; 32]).expect("a bid fits").clear
+        });
+        let differs = |(one, other): (&[u8], &[u8])| one != other && one != [1; 4];
+        one.len() == 32 && one.chunks(4).zip(other.chunks(4)).all(differs)
+    };
+    let mut rows = workload.rows.iter().filter(|row| (row.round, row.input) == (batch.window.round, input));
+    is_committed(engine.program(), input) && rows.all(is_masked)
+}
+
+fn is_committed(compiled: &Compiled, input: usize) -> bool {
     let mut statements = compiled.program.stages.iter().flatten();
     let gathering = statements.find(|it| matches!(it.op, Op::Input { input: which, .. } if which == input));
     gathering.is_some_and(|it| {

@@ -58,7 +58,7 @@ impl Counts {
 /// Every fifth is compiled naively.
 fn programs(first_seed: u64, counts: &mut Counts, mut check: impl FnMut(&mut Counts, &str, &Split, u64)) {
     let programs =
-        std::env::var("PROGRAMS").map_or(100, |count| count.parse().expect("PROGRAMS is a number"));
+        std::env::var("PROGRAMS").map_or(150, |count| count.parse().expect("PROGRAMS is a number"));
     for seed in first_seed..first_seed + programs {
         let mut generator = Generator::new(seed);
         let source = generator.program();

@@ -191,6 +191,16 @@ impl Bequest {
         })
     }
 
+    /// What a window leaves for an auction that it does not list.
+    pub fn unchanged(compiled: &Compiled) -> Self {
+        Self {
+            state: Vec::new(),
+            state_bytes: state_bytes(compiled),
+            variables: Vec::new(),
+            ends_round: true,
+        }
+    }
+
     /// Appends one auction's secrets under this window's pad. `lane` is `None` if the auction has aborted.
     pub fn write(
         &self,

@@ -32,7 +32,7 @@ use std::ops::Index;
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Program {
     pub interface: Interface,
-    /// What an auction leaves to the auction of the same number in the next round.
+    /// What an auction leaves to the next auction of the same number.
     pub state: Vec<State>,
     /// The statements of each stage, in source order.
     pub stages: Vec<Vec<Statement>>,
@@ -79,7 +79,7 @@ pub struct Site {
 pub struct State {
     pub name: String,
     pub scalar: Scalar,
-    /// What an auction starts from if the round before had none of its number.
+    /// What an auction starts from if no earlier round had one of its number.
     pub initial: u64,
 }
 

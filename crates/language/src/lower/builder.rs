@@ -4,6 +4,7 @@
 //! block that can hold it. None of this can be observed, since every operation is total. Statements that bear
 //! on labels, randomness or the outside stay exactly where they were written.
 
+use super::ceilings::Ceilings;
 use crate::{
     Span,
     ir::{Block, Op, Site, SiteId, Statement, Type, Var, Variable},
@@ -34,6 +35,7 @@ pub struct Builder {
     pub sites: Vec<Site>,
     /// Given to everything that is emitted.
     pub site: SiteId,
+    pub ceilings: Ceilings,
     site_ids: HashMap<Site, SiteId>,
     facts: Vec<Fact>,
     /// For each variable, the place in `blocks` of the one that defines it.
@@ -48,6 +50,7 @@ impl Builder {
             variables: Vec::new(),
             sites: vec![Site { span: Span::default(), caller: None }],
             site: SiteId(0),
+            ceilings: Ceilings::default(),
             site_ids: HashMap::new(),
             facts: Vec::new(),
             levels: Vec::new(),
@@ -112,6 +115,7 @@ impl Builder {
     fn variable(&mut self, ty: Type, level: usize) -> Var {
         self.variables.push(Variable { ty, name: None, site: self.site, mentions: Vec::new() });
         self.facts.push(Fact::Nothing);
+        self.ceilings.push(ty.scalar);
         self.levels.push(level);
         Var(self.variables.len() as u32 - 1)
     }
@@ -120,6 +124,7 @@ impl Builder {
     pub fn emit(&mut self, op: Op, types: impl IntoIterator<Item = Type>) -> Vec<Var> {
         let level = self.home(&op, self.level());
         let results: Vec<_> = types.into_iter().map(|ty| self.variable(ty, level)).collect();
+        self.ceilings.note(&op, &results, |var| self.variables[var.index()].ty.scalar);
         self.blocks[level].statements.push(Statement { results: results.clone(), op, site: self.site });
         results
     }
@@ -198,6 +203,11 @@ impl Builder {
             (known @ Some(_), None) if known == neutral => right,
             (None, known @ Some(_)) if known == neutral => left,
             _ if left == right && matches!(binary, Binary::And | Binary::Or) => left,
+            (None, Some(divisor @ 1..)) if binary == Binary::Remainder && !scalar.is_signed() => {
+                let remainder = self.of_scalar(Op::Binary(binary, left, right), scalar);
+                self.ceilings.lower(remainder, divisor - 1);
+                remainder
+            }
             _ => self.of_scalar(Op::Binary(binary, left, right), scalar),
         }
     }

@@ -32,6 +32,7 @@ impl<'a> Lowerer<'a> {
                 rows.parameters.push(self.builder.parameter(ty));
                 rows.parameters[rows.parameters.len() - 1]
             });
+            self.builder.ceilings.lower(parameter, self.builder.ceilings.of(list));
             match self.builder.fact(list) {
                 Fact::Constant(word) if ty.depth == 0 => return self.builder.constant(ty.scalar, word),
                 Fact::Compact if ty.depth == 0 => {}

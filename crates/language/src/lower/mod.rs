@@ -8,6 +8,7 @@
 
 mod builder;
 mod calls;
+mod ceilings;
 mod control;
 mod convert;
 mod expressions;

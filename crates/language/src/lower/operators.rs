@@ -140,14 +140,16 @@ impl<'a> Lowerer<'a> {
         let ty = self.common_type(&[&start, &end])?.settled();
         let [start, end] =
             [start, end].map(|bound| self.coerce(bound, &ty).and_then(|bound| self.as_unsigned(bound)));
-        let (start, end, wide) = (start?, end?, Scalar::Unsigned(64));
-        let wanted = self.builder.binary(Binary::SaturatingSubtract, end, start);
-        if self.builder.known(wanted).is_some_and(|wanted| wanted > MAX_RANGE) {
-            return self.fail(format!("a range holds at most {MAX_RANGE} numbers"));
+        let (start, end) = (start?, end?);
+        let count = self.builder.binary(Binary::SaturatingSubtract, end, start);
+        if self.builder.ceilings.of(count).min(self.builder.ceilings.gap(start, end)) > MAX_RANGE {
+            return self.fail_with(
+                format!("a range holds at most {MAX_RANGE} numbers, and this one may hold more"),
+                format!(
+                    "say where it stops, as in `0..min(n, {MAX_RANGE})`; or number a list with `enumerate`"
+                ),
+            );
         }
-        let (wanted, most) = (self.builder.cast(wanted, wide), self.builder.constant(wide, MAX_RANGE));
-        let within = self.builder.less(vec![(wanted, most)]);
-        let count = self.builder.select(within, wanted, most);
         let count = self.builder.cast(count, Scalar::COUNT);
         let steps = self.builder.range(count);
         let numbers = self.map_columns(&Term::Scalar(steps), |this, step| {

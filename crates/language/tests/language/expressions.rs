@@ -128,8 +128,28 @@ fn lists_may_hold_lists() {
 }
 
 #[test]
-fn a_range_from_a_variable_is_cut_short() {
-    gives("((0..n as u64 << 40).count(), (n..100).count(), (198..n).list())", json!([4096, 0, [198, 199]]));
+fn a_range_from_a_variable_is_whole() {
+    gives("((n..100).count(), (198..n).list(), (0..n as u32 * 16).count())", json!([0, [198, 199], 3200]));
+    let far = "let far = n as u64 << 40;";
+    gives(&format!("{far} [0..min(far, 4096), far..far + 3, 0..far % 3].map(count)"), json!([4096, 3, 2]));
+}
+
+#[test]
+fn a_range_that_may_be_too_long_is_refused() {
+    let bounds = [
+        "n as u64 << 40",
+        "n as u32 * 17",
+        "max(n as u32 * 17, 5)",
+        "min(n as u32 * 17, 5) - 6",
+        "(n as i8) as u32",
+        "(n as u32 * 17) % n",
+        "endorse min(n as u32, 5) to {trust: all}",
+    ];
+    for bound in bounds {
+        let text = crate::play::with_body("n: u8", &format!("let end = {bound}; output it to all = 0..end;"));
+        let errors = bulkhead_language::lower(&text).expect_err(bound);
+        assert!(errors[0].message.starts_with("a range holds at most"), "{bound}: {errors:?}");
+    }
 }
 
 #[test]

@@ -135,15 +135,18 @@ async fn evaluate(
 ) -> Computed {
     let (post, worker, shard) = (&live.post, &live.post.worker, agreed.shard);
     let Some(mut auctions) = listed(post, live.window) else { return pending().await };
-    let carry_pads = inherit(post, live.window, &mut auctions).await;
+    let (carry_pads, mut unlisted) = inherit(post, live.window, &mut auctions).await.unzip();
     let agreed_set = agreed_set_digest(&agreed.seals);
     let inputs = Digest::of("inputs", &(post.program.hash, agreed_set));
     let Some(streams) = computation.evaluate(inputs, pads, carry_pads) else { return pending().await };
 
     let lots = table.deal(auctions, agreed.sheets.iter().map(|(place, _)| *place), streams.len());
-    let start =
-        |(stream, lots)| worker.host.spawn_heavy(run_stream(post.engine.clone(), live.window, stream, lots));
-    let tasks: Vec<_> = streams.into_iter().zip(lots).map(start).collect();
+    let last = streams.len() - 1;
+    let start = |(place, (stream, lots))| {
+        let unlisted = unlisted.take_if(|_| place == last).unwrap_or_default();
+        worker.host.spawn_heavy(run_stream(post.engine.clone(), live.window, stream, lots, unlisted))
+    };
+    let tasks: Vec<_> = streams.into_iter().zip(lots).enumerate().map(start).collect();
     let (set, shards) = (agreed.clone(), post.program.shards);
     let bidders = worker
         .host
@@ -184,15 +187,19 @@ fn listed(post: &Post, window: Window) -> Option<Vec<Auction>> {
         .then(|| numbers.zip(post.listing(&view, window.round)).map(auction).collect())
 }
 
-/// Gives each auction what the previous window left for it, and returns the pads that open it.
-async fn inherit(post: &Post, window: Window, auctions: &mut [Auction]) -> Option<CarryPads> {
+/// Gives each auction what the previous window left for it. Returns the pads that open it, and the auctions of
+/// earlier rounds whose state waits for a later one.
+async fn inherit(post: &Post, window: Window, auctions: &mut [Auction]) -> Option<(CarryPads, Vec<Auction>)> {
     let inherits = window.stage > 0 || !post.engine.program().state.is_empty();
     let previous = post.previous(window).filter(|_| inherits)?;
     let announcement = post.archive.announcement(previous).await;
     for (auction, carry) in auctions.iter_mut().zip(&announcement.results.carry.0) {
         auction.carry = carry.to_vec();
     }
-    Some(post.worker.view.find(|view| view.seeds_of(previous)).await.carry_pads(previous))
+    let numbers = (u32::from(post.index)..).step_by(post.program.shards.into());
+    let unlisted = numbers.zip(&announcement.results.carry.0).skip(auctions.len());
+    let unlisted = unlisted.map(|(number, carry)| Auction::unlisted(number, carry.to_vec())).collect();
+    Some((post.worker.view.find(|view| view.seeds_of(previous)).await.carry_pads(previous), unlisted))
 }
 
 /// What some of a shard's auctions came to.
@@ -220,6 +227,7 @@ async fn run_stream(
     window: Window,
     mut stream: Stream,
     lots: Vec<Lot>,
+    unlisted: Vec<Auction>,
 ) -> Result<Part, bulkhead_engine::Error> {
     let mut part = Part::default();
     for lot in lots {
@@ -240,6 +248,7 @@ async fn run_stream(
             part.carry.push(cleared.carry.into());
         }
     }
+    part.carry.extend(engine.pass_on(&unlisted, &mut stream).await?.into_iter().map(Bytes::from));
     part.and_gates = stream.and_gates();
     Ok(part)
 }

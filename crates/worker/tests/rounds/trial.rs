@@ -24,6 +24,8 @@ pub const PERIOD: Duration = Duration::from_secs(4);
 pub struct Trial {
     pub source: &'static str,
     pub rounds: u64,
+    /// How many auctions each round lists, up to 5.
+    pub listed: fn(u64) -> u32,
     pub workers: u8,
     pub shards: u16,
     pub policy: Policy,
@@ -31,7 +33,7 @@ pub struct Trial {
 
 impl Default for Trial {
     fn default() -> Self {
-        Self { source: LANE, rounds: 3, workers: 1, shards: 1, policy: Policy::default() }
+        Self { source: LANE, rounds: 3, listed: |_| 5, workers: 1, shards: 1, policy: Policy::default() }
     }
 }
 
@@ -77,7 +79,9 @@ impl Trial {
             seed,
             ..Arbitrary::default()
         };
-        let workload = Arc::new(shape.generate(engine.program().interface()));
+        let mut workload = shape.generate(engine.program().interface());
+        workload.auctions.retain(|listing| listing.auction < (self.listed)(listing.round));
+        let workload = Arc::new(workload.keeping(|row| row.auction < (self.listed)(row.round)));
         Simulation::new(seed).time_limit(Duration::from_secs(600)).run(|world| async move {
             let site = Site::start(world.clone(), self, &engine).await;
             let (outcome, ()) =

@@ -1,0 +1,128 @@
+//! Programs that were written to leak, or to be cheated, by someone who had read the compiler.
+//!
+//! - `refused.attacks` must not compile. Each title starts with the code of its error.
+//! - `foiled.attacks` compile, and must show a coalition nothing but its outputs. That is stricter than the test of
+//!   random programs, which takes whatever a `declassify` yields as released.
+//! - [`cheats`] and [`sizes`] play bidders who do not follow their programs, or who flood an auction.
+
+#[expect(dead_code, reason = "what labels release is not asked here")]
+#[path = "../random_programs/central.rs"]
+mod central;
+mod cheats;
+#[path = "../random_programs/committee.rs"]
+mod committee;
+mod sizes;
+
+use bulkhead_compiler::{Options, Split};
+use bulkhead_engine::Engine;
+use bulkhead_language::{Diagnostic, Source};
+use bulkhead_primitives::Party;
+use bulkhead_workload::{Arbitrary, Workload, compare};
+use central::Coalition;
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+use serde_json::{Value as Json, json};
+use std::sync::Arc;
+
+fn program(body: &str) -> String {
+    format!(
+        "committee 7 tolerating 2; family Carrier; family Shipper; party Alice; party Bob;
+program case(shipper: Shipper, rival: Shipper, miles: u16) {{
+  input reserve: u32? from shipper {{read: shipper, trust: shipper}};
+  input offers: [{{price: u32, transit: u8}}] from Carrier {{read: sender, trust: sender}};
+  let (reserve, offers) = endorse (reserve, offers) to {{trust: all}};
+{body}}}"
+    )
+}
+
+fn rendered(errors: &[Diagnostic], text: &str) -> String {
+    Diagnostic::render_all(errors, Source { path: "case.bh", text }, false)
+}
+
+fn accepted(body: &str, naive: bool) -> (Split, Engine) {
+    let text = program(body);
+    let split = Split::of(&text, Options { naive, ..Options::default() })
+        .unwrap_or_else(|errors| panic!("{}", rendered(&errors, &text)));
+    let engine = Engine::new(Arc::new(split.project()));
+    (split, engine)
+}
+
+/// Titles and bodies.
+fn cases(file: &str) -> impl Iterator<Item = (&str, &str)> {
+    file.split("=== ").filter_map(|case| case.split_once('\n'))
+}
+
+#[test]
+fn these_are_refused() {
+    let wrong = |(title, body): (&str, &str)| match Split::of(&program(body), Options::default()) {
+        Ok(_) => Some(format!("{title}: accepted")),
+        Err(errors) if errors.iter().any(|error| title.starts_with(&format!("{}:", error.code))) => None,
+        Err(errors) => Some(format!("{title}:\n{}", rendered(&errors, &program(body)))),
+    };
+    let wrong: Vec<_> = cases(include_str!("refused.attacks")).filter_map(wrong).collect();
+    assert!(wrong.is_empty(), "{}", wrong.join("\n"));
+}
+
+#[test]
+fn these_show_nothing_but_their_outputs() {
+    for ((title, body), naive) in
+        cases(include_str!("foiled.attacks")).flat_map(|it| [(it, false), (it, true)])
+    {
+        let (split, engine) = accepted(body, naive);
+        let changes: usize = (0..6).map(|seed| hidden_changes(title, &split, &engine, seed)).sum();
+        assert!(changes > 0, "{title}: no secret could be changed, so nothing was tested");
+    }
+}
+
+/// Changes others' bids, one after another, wherever that leaves a coalition's outputs alone. Its view must stay too.
+fn hidden_changes(title: &str, split: &Split, engine: &Engine, seed: u64) -> usize {
+    let plan = Arbitrary { seed, auctions: 2, members: 3, ..Arbitrary::default() };
+    let (mut workload, mut rng) = (plan.generate(&split.central().interface), StdRng::seed_from_u64(seed));
+    let is_single = |party: &Party| !workload.interface.roles[usize::from(party.role)].family;
+    let bidders: Vec<_> = workload.parties().filter(|party| is_single(party) || party.number == 0).collect();
+    let coalition = Coalition { bidders, operators: 2 };
+
+    let expected = central::run(split.central(), &workload, &coalition).lines;
+    assert_eq!(compare(&expected, &committee::results(engine, &workload, &mut rng)[0]), [], "{title}");
+    let view = committee::view(engine, &workload, &coalition.bidders, &mut rng);
+    let (outputs, mut changes) = (outputs_to(&coalition, split, &workload), 0);
+    for place in 0..workload.rows.len() {
+        let mut changed = workload.clone();
+        let row = &mut changed.rows[place];
+        let Some(words) = row.words.as_mut().filter(|_| !coalition.bidders.contains(&row.party)) else {
+            continue;
+        };
+        let column = rng.random_range(..words.len());
+        words[column] ^=
+            rng.random_range(1..=workload.interface.inputs[row.input].shape.columns()[column].scalar.mask());
+        if outputs_to(&coalition, split, &changed) == outputs {
+            (workload, changes) = (changed, changes + 1);
+        }
+    }
+    assert!(
+        committee::view(engine, &workload, &coalition.bidders, &mut rng) == view,
+        "{title}: seed {seed} leaks"
+    );
+    changes
+}
+
+fn outputs_to(coalition: &Coalition, split: &Split, workload: &Workload) -> Vec<Json> {
+    let names: Vec<_> = coalition.bidders.iter().map(|&party| workload.interface.party_name(party)).collect();
+    let lines = central::run(split.central(), workload, coalition).lines;
+    let own = |line: &bulkhead_workload::Line| {
+        let private: Vec<_> = names.iter().map(|name| line.private()?.get(name)).collect();
+        json!([line.guilty(), line.public(), private])
+    };
+    lines.iter().map(own).collect()
+}
+
+#[test]
+fn the_report_does_not_take_a_carrier_for_the_shipper_whose_name_it_has() {
+    let body = "let shipper = offers.first().or_zero().sender;
+        output reserve to shipper = declassify reserve to {read: shipper};";
+    let report =
+        accepted(body, false).0.explain(Source { path: "case.bh", text: &program(body) }).release_report();
+    assert!(
+        report.contains("sent to whichever party the program calls `shipper` in place of the real one"),
+        "{report}"
+    );
+}
