@@ -46,6 +46,11 @@ impl Intake {
         unchecked
     }
 
+    /// Whether the sheet is here and checked, so that [`Intake::offer`] would not give it back.
+    pub fn has(&self, id: &SheetId) -> bool {
+        self.store.place(id).is_some()
+    }
+
     pub fn accept(&mut self, sheets: impl IntoIterator<Item = CheckedSheet>, ledger: &Ledger) {
         for sheet in sheets {
             match self.is_receipting() {

@@ -74,6 +74,22 @@ impl Checks {
         }
     }
 
+    /// Takes out each party's oldest sheets, as far as they need no check any more.
+    ///
+    /// A worker that is behind gets sheets from its peers while its own copies wait here. Checking both would
+    /// keep it behind for as long as the rush lasts.
+    pub fn take_known(&mut self, is_known: impl Fn(&SheetId) -> bool) -> Vec<InspectedSheet> {
+        let mut known = Vec::new();
+        self.queues.retain(|_, queue| {
+            while let Some((sheet, _room)) = queue.pop_front_if(|(sheet, _)| is_known(&sheet.id())) {
+                known.push(sheet);
+            }
+            !queue.is_empty()
+        });
+        self.turns.retain(|party| self.queues.contains_key(party));
+        known
+    }
+
     fn take_turn(&mut self) -> Option<InspectedSheet> {
         let party = self.turns.pop_front()?;
         let queue = self.queues.get_mut(&party)?;

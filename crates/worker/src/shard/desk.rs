@@ -160,7 +160,14 @@ impl Clerk {
                     .tell(&Reply::MySheets { shard, sheets: own.map(|sheet| Sheet::clone(sheet)).collect() });
             }
             Mail::MySheets(_) => {}
-            Mail::Peer(from, message, _room) => self.intake.receive(from, message, ledger, &mut self.random),
+            Mail::Peer(from, message, _room) => {
+                let held = self.intake.sheets().len();
+                self.intake.receive(from, message, ledger, &mut self.random);
+                if self.intake.sheets().len() > held {
+                    let known = self.checks.take_known(|id| self.intake.has(id));
+                    self.intake.offer(known, ledger);
+                }
+            }
             Mail::Inherit(journal) => {
                 self.intake.inherit(&journal, self.live.post.worker.config.grace, ledger)
             }
