@@ -220,6 +220,15 @@ impl Copies {
 }
 
 impl Intake {
+    /// Says that many sheets from bidders still wait to be checked. Whatever the peers' books have and we lack is
+    /// most likely among those, so it gets another tick to turn up. Fetching it from six peers as well would keep
+    /// us behind for as long as the rush lasts. From the close on this changes nothing.
+    pub fn note_backlog(&mut self) {
+        for copy in self.copies.books.values_mut() {
+            (copy.overdue, copy.due) = (0, 0);
+        }
+    }
+
     /// Looks for the book of each new seal, and drops the books that can no longer be sealed.
     pub(crate) fn follow_ledger(&mut self, ledger: &Ledger) {
         for seal in ledger.seals(self.desk.shard) {

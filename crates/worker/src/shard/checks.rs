@@ -62,9 +62,7 @@ impl Checks {
     /// Starts as many batches as there is room for.
     pub fn start(&mut self) {
         while !self.turns.is_empty() && self.running.len() < BATCHES_AT_ONCE {
-            if self.gathering.is_some()
-                && self.queues.values().map(VecDeque::len).sum::<usize>() < BATCH_SHEETS
-            {
+            if self.gathering.is_some() && self.waiting() < BATCH_SHEETS {
                 return;
             }
             let batch: Vec<_> = std::iter::from_fn(|| self.take_turn()).take(BATCH_SHEETS).collect();
@@ -72,6 +70,14 @@ impl Checks {
             self.running.push(self.host.spawn(async move { check(batch, &host) }));
             self.gathering = Some(self.host.sleep(GATHERING));
         }
+    }
+
+    pub fn has_backlog(&self) -> bool {
+        self.waiting() > BATCHES_AT_ONCE * BATCH_SHEETS
+    }
+
+    fn waiting(&self) -> usize {
+        self.queues.values().map(VecDeque::len).sum()
     }
 
     /// Takes out each party's oldest sheets, as far as they need no check any more.

@@ -98,6 +98,9 @@ pub async fn run(
             }
             () = &mut tick => {
                 tick = worker.host.sleep(TICK);
+                if clerk.checks.has_backlog() {
+                    clerk.intake.note_backlog();
+                }
                 clerk.intake.tick(&clerk.view.ledger);
                 clerk.hand_over_sheets();
             }
