@@ -9,6 +9,7 @@ pub mod deployment;
 pub mod files;
 pub mod home;
 pub mod node;
+pub mod playground;
 pub mod rule;
 pub mod supervisor;
 pub mod table;

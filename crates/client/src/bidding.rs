@@ -104,6 +104,18 @@ impl Client {
         auctions.iter().all(|auction| listing.contains_key(auction))
     }
 
+    /// Fetches all that it takes to sign in this window and to choose versions there. After it, a
+    /// [`Self::submit`] for auctions that have been seen listed waits for no operator.
+    pub async fn take_stock(&self, window: Window) {
+        self.get_ready(window.round, &[]).await;
+        let mut desk = self.0.desk.lock().await;
+        for shard in (0..self.program().shards).map(|index| window.shard(index)) {
+            if !desk.floors.contains_key(&shard) {
+                self.recover(shard, &mut desk).await;
+            }
+        }
+    }
+
     /// Runs this party's own program on the orders, and seals and signs them in as few sheets as it can.
     /// If any order is bad, none is sent.
     pub async fn submit(&self, window: Window, orders: Vec<Order>) -> Result<Vec<Ticket>, Error> {

@@ -64,6 +64,7 @@ pub struct Published {
 #[derive(Clone, PartialEq, Eq)]
 pub struct Opened {
     pub auction: AuctionId,
+    pub parameters: Vec<u64>,
     pub ending: Ending,
     /// The bidders who provably cheated in it.
     pub named: Vec<Party>,
@@ -312,6 +313,6 @@ impl Opener {
                 Ending::Result { public: public.clone(), private }
             }
         };
-        Ok(Opened { auction: *auction, ending, named: named.clone() })
+        Ok(Opened { auction: *auction, parameters: parameters.clone(), ending, named: named.clone() })
     }
 }

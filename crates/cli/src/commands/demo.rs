@@ -1,24 +1,37 @@
 use super::run::Options;
-use anyhow::{Result, bail};
+use crate::playground::Playground;
+use anyhow::{Context, Result, bail};
 use bulkhead_harness::{local, record::PublicRecord, run::Finished};
 use bulkhead_language::Source;
+use bulkhead_primitives::Party;
 use bulkhead_workload::{Tidewater, compare, evaluate};
-use std::{io::Write, path::PathBuf};
+use std::{
+    io::Write,
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 const LANE: Source = Source { path: "lane.bh", text: include_str!("../../../../examples/lane.bh") };
+
+/// With `--serve`, so few that the user can win.
+const RIVAL_BIDS: u32 = 6;
+const PERIOD: Duration = Duration::from_secs(60);
 
 /// Clear one round of made-up freight auctions on this machine, and check it
 ///
 /// Starts seven operators, has 40 carriers and 600 shippers send about 400,000 sealed bids to 2,000 auctions
 /// under the rule examples/lane.bh, and compares every result with that of the same rule run in the clear.
+///
+/// With --serve it keeps the cluster running instead, and prints the address of a page on which you bid against
+/// made-up rivals. A window then lasts 60 seconds, unless --window says otherwise.
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
     /// How many auctions
     #[arg(long, value_name = "N", default_value_t = Tidewater::default().auctions)]
     auctions: u32,
-    /// The mean number of bids in an auction
-    #[arg(long, value_name = "N", default_value_t = Tidewater::default().bids)]
-    bids: u32,
+    /// The mean number of bids in an auction [default: 200, or 6 with --serve]
+    #[arg(long, value_name = "N")]
+    bids: Option<u32>,
     /// The same seed makes the same bids
     #[arg(long, default_value_t = 0)]
     seed: u64,
@@ -27,10 +40,54 @@ pub struct Arguments {
     out: Option<PathBuf>,
     #[command(flatten)]
     options: Options,
+    #[command(flatten)]
+    serving: Serving,
+}
+
+#[derive(Debug, clap::Args)]
+#[command(next_help_heading = "Bidding yourself")]
+struct Serving {
+    /// Keep running until Ctrl-C, and serve a page to bid on. --out then keeps the cluster's and bidders' folders
+    #[arg(long, conflicts_with_all = ["cluster", "singly", "cold"])]
+    serve: bool,
+    /// Serve this program instead of lane
+    #[arg(long, value_name = "FILE", requires = "serve")]
+    rule: Option<PathBuf>,
+    /// Whom you play, such as shipper-0 [default: the first member of the program's first family]
+    #[arg(long = "as", value_name = "PARTY", requires = "serve")]
+    party: Option<String>,
+    /// The page's port [default: any that is free]
+    #[arg(long, requires = "serve")]
+    port: Option<u16>,
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let Arguments { auctions, bids, seed, out, options } = arguments;
+    let scratch = tempfile::Builder::new().prefix("bulkhead-demo-").tempdir()?;
+    let out = arguments.out.clone().unwrap_or_else(|| scratch.path().into());
+    if arguments.serving.serve { serve(arguments, &out) } else { clear_one_round(arguments, &out) }
+}
+
+fn serve(Arguments { auctions, bids, seed, options, serving, .. }: Arguments, folder: &Path) -> Result<()> {
+    let rule = match &serving.rule {
+        Some(file) => options.compilation.compile_file(file)?,
+        None => options.compilation.compile(LANE)?,
+    };
+    let interface = rule.interface();
+    let party = match &serving.party {
+        Some(name) => interface.party_named(name).with_context(|| format!("the program has no `{name}`"))?,
+        None => Party { role: interface.roles.iter().position(|it| it.family).unwrap_or(0) as u8, number: 0 },
+    };
+    if serving.rule.is_none() {
+        eprintln!("To win, try a linehaul of 150 cents for each mile, with fuel 40 and transit 4.");
+    }
+    let program = options.compilation.describe(&interface.name, &rule, options.workers.into());
+    let (port, period) = (serving.port.unwrap_or(0), options.window.unwrap_or(PERIOD));
+    let (folder, workers, bids) = (folder.into(), options.workers, bids.unwrap_or(RIVAL_BIDS));
+    Playground { rule, program, folder, party, port, workers, period, auctions, bids, seed }.run()
+}
+
+fn clear_one_round(Arguments { auctions, bids, seed, options, .. }: Arguments, out: &Path) -> Result<()> {
+    let bids = bids.unwrap_or(Tidewater::default().bids);
     let rule = options.compilation.compile(LANE)?;
     let workload = Tidewater { auctions, bids, seed, ..Tidewater::default() }.generate(rule.interface())?;
     let (rows, parties) = (workload.rows.len(), workload.parties().count());
@@ -38,10 +95,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
         "{parties} parties send {rows} sealed bids to {auctions} auctions. No operator sees any of them."
     );
 
-    let scratch = tempfile::Builder::new().prefix("bulkhead-demo-").tempdir()?;
-    let out = out.unwrap_or_else(|| scratch.path().into());
     let launcher = local::launcher(&std::env::current_exe()?);
-    let Finished { report, agreed, lines } = options.plan(&rule, workload, &out, launcher)?.run(&())?;
+    let Finished { report, agreed, lines } = options.plan(&rule, workload, out, launcher)?.run(&())?;
 
     eprintln!("Checking the results against the central program, and auditing the record.");
     let central = bulkhead_language::lower(LANE.text).expect("it has just compiled");

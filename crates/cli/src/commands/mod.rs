@@ -34,6 +34,7 @@ pub mod run;
 pub mod up;
 
 // For a bidder.
+pub mod agent;
 pub mod bidder;
 
 // For an operator.
@@ -68,6 +69,7 @@ subcommands! {
     Merge => merge,
 
     // For a bidder.
+    Agent => agent,
     Bidder => bidder,
 
     // For an operator.

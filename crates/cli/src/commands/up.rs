@@ -93,7 +93,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
     })
 }
 
-async fn keep_running(host: &Host, local: &LocalCluster) -> Result<Infallible> {
+/// Starts again any node that ends.
+pub async fn keep_running(host: &Host, local: &LocalCluster) -> Result<Infallible> {
     loop {
         host.sleep(GLANCE * 2).await;
         for (node, obituary) in local.check() {

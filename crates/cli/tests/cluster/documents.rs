@@ -8,7 +8,7 @@ const TUTORIAL: &str = include_str!("../../../../docs/tutorial.md");
 const REFERENCE: &str = include_str!("../../../../docs/language.md");
 
 /// Each fenced block's kind, the file that it names if any, and its text.
-fn blocks(page: &str) -> impl Iterator<Item = (&str, &str, &str)> {
+pub fn blocks(page: &str) -> impl Iterator<Item = (&str, &str, &str)> {
     page.split("```").skip(1).step_by(2).map(|block| {
         let (heading, text) = block.split_once('\n').unwrap();
         let (kind, file) = heading.split_once(' ').unwrap_or((heading, ""));
@@ -17,7 +17,7 @@ fn blocks(page: &str) -> impl Iterator<Item = (&str, &str, &str)> {
 }
 
 /// Whether `shown` is `printed`, with `...` for whatever is left out.
-fn abridges(shown: &str, printed: &str) -> bool {
+pub fn abridges(shown: &str, printed: &str) -> bool {
     let mut pieces = shown.split("...").map(str::trim);
     let after_first = printed.trim().strip_prefix(pieces.next().unwrap());
     let rest =

@@ -1,0 +1,271 @@
+// The agent's page in Chromium, against clusters of real processes. It needs Linux, and a built `bulkhead`.
+//
+//     cargo build -p bulkhead && cd crates/agent/browser && npm ci && npm test
+//
+// BULKHEAD and CHROMIUM name other executables. With SCREENSHOTS=FOLDER it leaves pictures there.
+
+import assert from "node:assert/strict";
+import { execFile, execSync, spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtempSync, readFileSync, readdirSync, rmSync, writeFileSync } from "node:fs";
+import { createServer } from "node:http";
+import { tmpdir } from "node:os";
+import { basename, join } from "node:path";
+import { createInterface } from "node:readline";
+import { test } from "node:test";
+import { fileURLToPath } from "node:url";
+import { promisify } from "node:util";
+import { chromium } from "playwright-core";
+
+const root = fileURLToPath(new URL("../../..", import.meta.url));
+const bulkhead = process.env.BULKHEAD ?? join(root, "target/debug/bulkhead");
+const executablePath = process.env.CHROMIUM ?? execSync("command -v chromium", { encoding: "utf8" }).trim();
+const PATIENCE_MS = 180_000;
+
+// The running nodes whose command lines have all these words.
+function nodes(...words) {
+  const line = (id) => {
+    try {
+      return readFileSync(`/proc/${id}/cmdline`, "utf8");
+    } catch {
+      return "";
+    }
+  };
+  const ids = readdirSync("/proc").filter((name) => /^\d+$/.test(name));
+  return ids.filter((id) => ["--config", ...words].every((word) => line(id).includes(word))).map(Number);
+}
+
+// Starts a demo whose windows the test closes, and opens its page.
+async function visit(context, ...options) {
+  const folder = mkdtempSync(join(tmpdir(), "bulkhead-page-"));
+  const words = ["demo", "--serve", "--window", "600", "--out", folder, ...options];
+  const demo = spawn(bulkhead, words, { stdio: ["ignore", "pipe", "inherit"] });
+  const ended = once(demo, "exit");
+  const browser = await chromium.launch({ executablePath });
+  const mistakes = [];
+  context.after(async () => {
+    await browser.close();
+    demo.kill("SIGINT");
+    assert.deepEqual([await ended, nodes(folder), mistakes], [[0, null], [], []]);
+    rmSync(folder, { recursive: true });
+  });
+  const { value: line } = await createInterface(demo.stdout)[Symbol.asyncIterator]().next();
+  const address = line.replace("Open ", "");
+  const page = await browser.newPage({ viewport: { width: 1280, height: 840 } });
+  page.setDefaultTimeout(PATIENCE_MS);
+  page.on("pageerror", (error) => mistakes.push(error.stack));
+  page.on(
+    "request",
+    (request) => request.url().startsWith(new URL(address).origin) || mistakes.push(request.url()),
+  );
+  await page.goto(address);
+  await page.locator("nav").waitFor();
+
+  const admin = ["admin", "--cluster", join(folder, "cluster.toml")];
+  return {
+    page,
+    browser,
+    address,
+    folder,
+    demo,
+    see: (selector, hasText) => page.locator(selector, { hasText }).first().waitFor(),
+    tab: (name) => page.locator("nav button", { hasText: name }).click(),
+    close: async () => promisify(execFile)(bulkhead, [...admin, "close", await page.textContent("h1")]),
+    picture: (name) =>
+      process.env.SCREENSHOTS && page.screenshot({ path: join(process.env.SCREENSHOTS, `${name}.png`) }),
+    async bid(auction, fields) {
+      if (auction !== null)
+        await page.getByRole("button", { name: `Auction ${auction}`, exact: true }).click();
+      for (const [name, value] of Object.entries(fields))
+        await page.fill(`#panel input[name=${name}]`, String(value));
+      await page.getByText("Seal and send").click();
+    },
+    async upload(lines) {
+      await page.setInputFiles("input[type=file]", {
+        name: "bids.csv",
+        mimeType: "text/csv",
+        buffer: Buffer.from(lines.join("\n")),
+      });
+      await page.getByText("Send to round").click();
+    },
+  };
+}
+
+test("a carrier bids in 2,000 auctions, amends, withdraws, and sees what it won", async (context) => {
+  const { page, see, tab, close, picture, bid, upload } = await visit(context);
+  await see("h2", "2,000 open auctions");
+  assert.equal(new URL(page.url()).hash, "");
+  const clock = await page.textContent("#countdown");
+  assert.match(clock, /^\d+:\d\d$/);
+  await page.locator("#countdown", { hasNotText: clock }).waitFor();
+
+  await bid(1, { linehaul: 5, fuel: 0, transit: 256 });
+  await see("#panel .outcome", "In transit: expected a whole number from 0 to 255, found 256.");
+  await bid(null, { transit: 1 });
+  await see(".held", /linehaul 5 · fuel 0 · transit 1.*saved/);
+  assert.equal(await page.locator(".held i.on").count(), 5);
+
+  const header = "auction,linehaul,fuel,transit";
+  await upload([header, "2,1,1,1", "2000,1,1,1", "3,<b>cheap</b>,1,1"]);
+  await see(".outcome li", "Line 3: this round has no auction 2000");
+  await see(".outcome li", /Line 4: in linehaul: .*<b>cheap<\/b>/);
+  assert.equal(await page.textContent("#tally"), "Your bids: 1 saved");
+  await picture("errors");
+
+  const auctions = await page.evaluate(async () => (await import("/api.js")).call("rounds/0/auctions"));
+  const offer = ({ auction, parameters: { miles } }) => [
+    auction,
+    miles * 188,
+    40,
+    Math.floor(miles / 50) + 4,
+  ];
+  await upload([header, ...auctions.slice(2).map(offer), offer(auctions[0])]);
+  await see("#tally", "Your bids: 2,000 saved");
+  assert.ok((await page.locator("*").count()) < 1_000, "it draws one page of rows, however many there are");
+
+  await page.getByText("Amend").click();
+  assert.equal(await page.inputValue("input[name=linehaul]"), "5");
+  await bid(null, { linehaul: 99_000 });
+  await see(".held", /linehaul 99,000.*saved/);
+  await page.getByRole("button", { name: "Withdraw" }).click();
+  await see("#tally", "Your bids: 1,999 saved, 1 withdrawn");
+  await bid(4, { linehaul: auctions[4].parameters.miles * 150, fuel: 35, transit: 4 });
+  await see(".held", /fuel 35.*saved/);
+  await page.reload();
+  await see("#tally", "Your bids: 1,999 saved, 1 withdrawn");
+  await page.getByRole("button", { name: "Auction 4", exact: true }).click();
+  await picture("agent");
+  await page.fill("#bidding input[type=search]", "1999");
+  await see("#bidding tbody", /1999shipper/);
+
+  await close();
+  await see("#panel", "Bidding in auction 4 has closed.");
+  await see("#window", "Round 1");
+  await tab("Results");
+  await see("#results", "Verified on this machine: signed by 5 operators");
+  await see(".tiles", "1,999with a bid of yours");
+  await see("#results tr.marked", /^4shipper-\d[\d,]+you[\d,]+/);
+  assert.doesNotMatch(await page.locator("#results tbody tr").nth(1).textContent(), /you/);
+  await picture("results");
+  await tab("Who learns what");
+  await see("#rule li", "Everyone may learn winner");
+  await picture("rule");
+});
+
+test("it says when the cluster or the agent is out of reach, and carries on", async (context) => {
+  const { page, see, picture, bid, folder, demo } = await visit(context, "--auctions", "20");
+  await bid(0, { linehaul: 100, fuel: 1, transit: 1 });
+  await see(".held", "saved");
+  const workers = nodes(folder, "worker").slice(0, 3);
+  workers.forEach((id) => process.kill(id, "SIGSTOP"));
+  await see("#trouble", "The cluster is unreachable.");
+  await bid(null, { linehaul: 200 });
+  await see(".held", /linehaul 200.*4 of 5 receipts.*earlier bid does: linehaul 100/);
+  await picture("unreachable");
+  workers.forEach((id) => process.kill(id, "SIGCONT"));
+  await see(".held", "linehaul 200 · fuel 1 · transit 1saved");
+  await page.locator("#trouble").waitFor({ state: "hidden" });
+  demo.kill("SIGINT");
+  await see("#trouble", "The agent on this machine does not answer.");
+});
+
+test("another page can neither use the agent nor frame it, even with the token", async (context) => {
+  const { page: own, browser, address } = await visit(context, "--auctions", "1");
+  const { origin, hash } = new URL(address);
+  const server = createServer((_, response) =>
+    response.end(`<!doctype html><iframe src="${address}"></iframe>`),
+  );
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  context.after(() => server.close());
+  const page = await browser.newPage();
+  await page.goto(`http://127.0.0.1:${server.address().port}`);
+  assert.equal(await page.frames()[1].locator("#countdown").count(), 0);
+  const attempt = ([url, token]) =>
+    fetch(url, { method: "DELETE", headers: { Authorization: `Bearer ${token}` } }).then(
+      () => "sent",
+      () => "refused",
+    );
+  assert.equal(
+    await page.evaluate(attempt, [`${origin}/v1/rounds/0/bids/offers/0/0`, hash.slice(1)]),
+    "refused",
+  );
+  assert.deepEqual(await own.evaluate(async () => (await import("/api.js")).call("rounds/0/bids")), []);
+  await page.goto(origin);
+  await page.locator("#trouble", { hasText: "This page is not signed in." }).waitFor();
+});
+
+test("a bid of any type goes in and comes back with every digit", async (context) => {
+  const folder = mkdtempSync(join(tmpdir(), "bulkhead-rule-"));
+  context.after(() => rmSync(folder, { recursive: true }));
+  writeFileSync(
+    join(folder, "echo.bh"),
+    `
+    committee 4 tolerating 1;
+    party Caller;
+    program echo() {
+        input call: { wide: u64, low: i8, flag: bool, maybe: u8?, pair: (u8, u8) }? from Caller {read: Caller, trust: Caller};
+        output answer to Caller = call;
+    }`,
+  );
+  const { see, tab, close, bid } = await visit(context, "--auctions", "1", "--rule", join(folder, "echo.bh"));
+  await bid(0, { wide: "18446744073709551615", low: -3, flag: true, pair: "[1, 2]" });
+  const shown = "wide 18,446,744,073,709,551,615 · low -3 · flag yes · maybe none · pair (1 · 2)";
+  await see(".held", `${shown}saved`);
+  await close();
+  await tab("Results");
+  await see("#results td", shown);
+});
+
+test("a form warns of an input that others may read", async (context) => {
+  const rule = join(root, "examples/viaduct/battleship.bh");
+  const { page, see } = await visit(context, "--auctions", "1", "--rule", rule);
+  await page.locator("tr.choice").click();
+  await see("#panel form", /^alice_shot.*Not secret: everyone may read it.Sign and send/);
+  await see("#panel form", /^alice_fleetvalueSeal and send/);
+});
+
+const examples = readdirSync(join(root, "examples"), { recursive: true }).filter((name) =>
+  name.endsWith(".bh"),
+);
+const visits = [
+  ...examples.map((name) => [name]),
+  ["capacity.bh", "--as", "shipper-0"],
+  ["budget.bh", "--as", "buyer-0"],
+];
+
+for (const [example, ...options] of visits) {
+  test(`it builds a page for ${[example, ...options].join(" ")}`, async (context) => {
+    const [rule, title] = [join(root, "examples", example), [basename(example, ".bh"), ...options].join("")];
+    const { page, see, tab, close, picture } = await visit(
+      context,
+      "--auctions",
+      "12",
+      "--rule",
+      rule,
+      ...options,
+    );
+    const { stages, inputs } = await page.evaluate(async () => (await import("/api.js")).call("program"));
+    for (const [stage, name] of stages.entries()) {
+      const window = stages.length > 1 ? `Round 0, ${name}` : "Round 0";
+      await see("#window", window);
+      await tab("Auctions");
+      const input = inputs.find((input) => input.mine && input.stage === stage);
+      if (input) {
+        await page.locator("tr.choice").first().click();
+        const form = page.locator("#panel form").first();
+        for (const box of await form.locator("input[name][required]").all()) {
+          const hint = await box.getAttribute("placeholder");
+          await box.fill(hint.includes(" to ") ? "1" : hint.replace(" or false", ""));
+        }
+        await form.getByText(/(Seal|Sign) and send/).click();
+        await see(".held", new RegExp(`^${input.name},.*saved`));
+      }
+      if (stage === 0) await picture(`${title}-form`);
+      await close();
+      await tab("Results");
+      await see("#results h2", window);
+    }
+    await see("#results tbody tr", "saved");
+    await picture(title);
+  });
+}

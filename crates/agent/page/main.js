@@ -1,0 +1,116 @@
+// Follows the agent's status, and has each view fetch what has changed.
+
+import { call } from "./api.js";
+import { Bidding } from "./bidding.js";
+import { fill, make, pips, roundName } from "./parts.js";
+import { Results } from "./results.js";
+import { showRule } from "./rule.js";
+
+const PAUSE_MS = 250;
+const STATUS_PATIENCE_MS = 5_000;
+const URGENT_SECONDS = 10;
+
+const byId = (id) => document.getElementById(id);
+let program, views, starting;
+// On the page's own clock. Null if there is no set time, and undefined if nothing is known.
+let closesAt;
+
+function showView(name) {
+  for (const button of document.querySelectorAll("nav button")) {
+    button.ariaCurrent = button.dataset.view === name ? "true" : null;
+    byId(button.dataset.view).hidden = button.dataset.view !== name;
+  }
+  if (name === "results") byId("news").hidden = true;
+}
+
+async function start(needed) {
+  program = await call("program");
+  document.title = `${program.name} · ${program.party} · Bulkhead`;
+  fill(byId("title"), program.name);
+  fill(byId("identity"), `You are ${program.party}. Bids are sealed on this machine.`);
+  showRule(byId("rule"), program);
+  const onNews = () => (byId("news").hidden = !byId("results").hidden);
+  views = [
+    new Bidding(byId("bidding"), program, needed),
+    new Results(byId("results"), program, needed, onNews),
+  ];
+  document.querySelector("nav").hidden = false;
+  document.querySelector("nav").onclick = ({ target }) => {
+    const name = target.closest("button")?.dataset.view;
+    if (name) showView(name);
+  };
+  showView("bidding");
+}
+
+function showTrouble(heading, advice) {
+  fill(byId("trouble"), make("strong", heading), " ", advice).hidden = !heading;
+}
+
+function showStatus({ cluster, operators: { total, connected, needed }, window }) {
+  const troubles = {
+    unreachable: [
+      "The cluster is unreachable.",
+      `Fewer than ${needed} of its ${total} operators answer. Saved bids stay saved. ` +
+        "Any other bid counts only if it is saved before the close. The agent keeps trying.",
+    ],
+    not_admitted: [
+      "The operators do not know this bidder.",
+      "Check the deployment's name in bidder.toml, and ask them to admit your key. The agent keeps trying.",
+    ],
+  };
+  showTrouble(...(troubles[cluster] ?? []));
+  const words = { connected: `${connected} of ${total} operators`, connecting: "Connecting…" }[cluster];
+  const lit = cluster === "connected" ? connected : 0;
+  const tone = lit === total ? "good" : words ? "wait" : "bad";
+  fill(byId("operators"), make(`span.${tone}`, pips(lit, total)), words ?? "Not connected");
+  if (window && program) {
+    closesAt = window.closes_in_ms === null ? null : performance.now() + window.closes_in_ms;
+    fill(byId("window"), `${roundName(program, window)} closes`, closesAt !== null && " in");
+  }
+}
+
+function showCountdown() {
+  if (closesAt == null) return fill(byId("countdown"), closesAt === null && "by hand");
+  const left = Math.max(0, Math.ceil((closesAt - performance.now()) / 1000));
+  const [hours, minutes, seconds] = [Math.floor(left / 3600), Math.floor(left / 60) % 60, left % 60];
+  const clock = [...(hours ? [hours] : []), minutes, seconds];
+  byId("countdown").classList.toggle("wait", left <= URGENT_SECONDS);
+  fill(byId("countdown"), clock.map((part, place) => String(part).padStart(place ? 2 : 1, "0")).join(":"));
+}
+
+// Nothing here waits for more than the status, so that trouble is shown even while other requests hang.
+async function look() {
+  try {
+    const status = await call("status", { patienceMs: STATUS_PATIENCE_MS });
+    showStatus(status);
+    if (status.window) starting ??= start(status.operators.needed).catch(() => (starting = null));
+    for (const view of views ?? []) {
+      view.following ??= view
+        .follow(status)
+        .catch(report)
+        .finally(() => (view.following = null));
+    }
+  } catch (problem) {
+    fill(byId("operators"));
+    if (problem.status === 401) {
+      showTrouble(
+        "This page is not signed in.",
+        "Open the address that the agent printed when it last started.",
+      );
+    } else {
+      showTrouble(
+        "The agent on this machine does not answer.",
+        "Saved bids stay saved. Start it again to go on.",
+      );
+    }
+  }
+  showCountdown();
+  setTimeout(look, PAUSE_MS);
+}
+
+// A failed request is made again at the next look. Anything else is a mistake in the page.
+function report(problem) {
+  if (problem instanceof Error) reportError(problem);
+}
+
+look();

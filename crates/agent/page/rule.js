@@ -1,0 +1,32 @@
+// What the program releases about a bid, beside its source.
+
+import { fill, make, withCode } from "./parts.js";
+
+const card = (heading, ...children) => make("div.card.stack", make("h2", heading), children);
+
+export function showRule(element, { releases, public_anyway: anyway, assumption, source, hash }) {
+  const release = ({ line, text }) => make("li", withCode(text), make("span.faint", ` Line\u00a0${line}.`));
+  const marked = new Set(releases.map(({ line }) => line));
+  const lines = source
+    .trimEnd()
+    .split("\n")
+    .map((text, place) => make(marked.has(place + 1) ? "span.marked" : "span", text));
+  const origin =
+    "Your agent worked this out from the program's source. It does not rest on the operators' word.";
+  fill(
+    element,
+    make(
+      "div.stack",
+      card("What the program releases", make("ul", releases.map(release)), make("p.faint", origin)),
+      card(
+        "What is public in any case",
+        make(
+          "ul",
+          anyway.map((text) => make("li", withCode(text))),
+        ),
+      ),
+      card("What is taken on trust", make("p", assumption)),
+    ),
+    card("The program", make("pre", lines), make("p.faint", "Compiled, its hash is ", make("code", hash))),
+  );
+}

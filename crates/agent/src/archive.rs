@@ -1,0 +1,99 @@
+//! What the agent keeps of windows that are over: plain JSON files, which only their owner can read.
+//!
+//! Operators erase the keys to old private outputs, so these files may be the only copy. None is ever removed.
+
+use anyhow::{Context, Result};
+use bulkhead_primitives::{DeploymentId, Window};
+use serde::{Serialize, de::DeserializeOwned};
+use std::{
+    collections::BTreeSet,
+    fs,
+    io::{ErrorKind, Write},
+    os::unix::fs::DirBuilderExt,
+    path::{Path, PathBuf},
+};
+use tokio::sync::watch;
+
+pub struct Archive {
+    folder: PathBuf,
+    /// Those whose results are here.
+    windows: watch::Sender<BTreeSet<Window>>,
+}
+
+impl Archive {
+    pub fn open(folder: PathBuf, deployment: DeploymentId) -> Result<Self> {
+        let window_of = |name: &str| {
+            let (round, stage) = name.strip_prefix("results-")?.strip_suffix(".json")?.split_once('-')?;
+            Some(Window { deployment, round: round.parse().ok()?, stage: stage.parse().ok()? })
+        };
+        let list = || {
+            fs::DirBuilder::new().recursive(true).mode(0o700).create(&folder)?;
+            fs::File::open(folder.join(".."))?.sync_all()?;
+            fs::read_dir(&folder)?.collect::<Result<Vec<_>, _>>()
+        };
+        let files = list().with_context(|| format!("cannot use {}", folder.display()))?;
+        let windows = files.iter().filter_map(|file| window_of(file.file_name().to_str()?)).collect();
+        Ok(Self { folder, windows: watch::Sender::new(windows) })
+    }
+
+    pub fn latest(&self) -> Option<Window> {
+        self.windows.borrow().last().copied()
+    }
+
+    /// Waits until there are results of this window or a later one, and gives the first such window.
+    pub async fn first_from(&self, window: Window) -> Option<Window> {
+        let mut windows = self.windows.subscribe();
+        let windows = windows.wait_for(|all| all.last() >= Some(&window)).await.ok()?;
+        windows.range(window..).next().copied()
+    }
+
+    pub async fn keep_results(&self, window: Window, results: &impl Serialize) -> Result<()> {
+        write_privately(self.results_file(window), serde_json::to_vec(results)?).await?;
+        self.windows.send_if_modified(|windows| windows.insert(window));
+        Ok(())
+    }
+
+    pub async fn results<T: DeserializeOwned>(&self, window: Window) -> Result<Option<T>> {
+        read(&self.results_file(window)).await
+    }
+
+    pub async fn keep_bids(&self, round: u64, bids: &impl Serialize) -> Result<()> {
+        write_privately(self.bids_file(round), serde_json::to_vec(bids)?).await
+    }
+
+    pub async fn bids<T: DeserializeOwned>(&self, round: u64) -> Result<Option<T>> {
+        read(&self.bids_file(round)).await
+    }
+
+    fn results_file(&self, Window { round, stage, .. }: Window) -> PathBuf {
+        self.folder.join(format!("results-{round}-{stage}.json"))
+    }
+
+    fn bids_file(&self, round: u64) -> PathBuf {
+        self.folder.join(format!("bids-{round}.json"))
+    }
+}
+
+async fn read<T: DeserializeOwned>(path: &Path) -> Result<Option<T>> {
+    let bytes = match tokio::fs::read(path).await {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+        bytes => bytes.with_context(|| format!("cannot read {}", path.display()))?,
+    };
+    // The parser's own message might quote a bid.
+    serde_json::from_slice(&bytes).ok().map(Some).with_context(|| format!("{} is damaged", path.display()))
+}
+
+/// Replaces a file whole and durably, with one that only its owner has ever been able to read.
+pub async fn write_privately(path: PathBuf, bytes: Vec<u8>) -> Result<()> {
+    let failure = format!("cannot write {}", path.display());
+    let write = move || {
+        let mut folder = std::path::absolute(&path)?;
+        folder.pop();
+        let mut draft = tempfile::NamedTempFile::new_in(&folder)?;
+        draft.write_all(&bytes)?;
+        draft.as_file().sync_all()?;
+        draft.persist(&path)?;
+        fs::File::open(folder)?.sync_all()
+    };
+    tokio::task::spawn_blocking(write).await?.context(failure)
+}

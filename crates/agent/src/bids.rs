@@ -1,0 +1,168 @@
+//! Sending bids, and saying what has become of them.
+
+use crate::{
+    bidder::{Bidder, PATIENCE},
+    orders::{self, Rows},
+    problem::{Complaint, Problem},
+};
+use anyhow::{Result, anyhow};
+use axum::http::StatusCode;
+use bulkhead_client::{Error, Fate, Progress, Ticket};
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+use std::{collections::BTreeMap, time::Duration};
+use utoipa::ToSchema;
+
+/// The last thing that this party has said in one slot.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct Bid {
+    auction: u32,
+    input: String,
+    slot: u8,
+    #[serde(flatten)]
+    content: Content,
+    status: BidStatus,
+    /// From how many operators there is a receipt, up to the number that saves it.
+    receipts: usize,
+    /// What the operators hold against it.
+    reason: Option<String>,
+    /// While it is not saved: the earlier bid in this slot that is, and that counts unless this one does.
+    earlier: Option<Content>,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+struct Content {
+    version: u64,
+    withdrawn: bool,
+    /// Null for a withdrawal, and for a bid that was taken back from the operators after a lost disk.
+    value: Value,
+}
+
+/// From the best to the worst.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum BidStatus {
+    /// It will count.
+    Saved,
+    /// It is on this disk, and the agent goes on sending it, after a restart too. It may yet count.
+    Pending,
+    /// Its window is over and the operators have not said, so only the public record can tell.
+    Unknown,
+    /// It will never count.
+    Refused,
+}
+
+/// What became of the bids of one request. They may travel apart, and then the round's list tells of each.
+#[derive(Serialize, ToSchema)]
+pub struct Sent {
+    /// The worst among them.
+    pub status: BidStatus,
+    bids: usize,
+    saved: usize,
+    #[serde(skip)]
+    reason: Option<String>,
+}
+
+impl Sent {
+    pub fn failure(&self) -> String {
+        let reason =
+            self.reason.as_deref().unwrap_or("only the public record can tell whether the rest counted");
+        format!("{} of {} bids were saved: {reason}", self.saved, self.bids)
+    }
+}
+
+impl Bid {
+    /// For a bid that is archived, and so will not be looked at again.
+    pub fn give_up(&mut self) {
+        if self.status == BidStatus::Pending {
+            self.status = BidStatus::Unknown;
+        }
+    }
+}
+
+fn judge(fate: Option<Fate>) -> (BidStatus, Option<String>) {
+    match fate {
+        Some(Fate::Saved) => (BidStatus::Saved, None),
+        None => (BidStatus::Pending, None),
+        Some(Fate::Forgotten) => (BidStatus::Unknown, None),
+        Some(Fate::Refused(reason)) => (BidStatus::Refused, Some(reason.to_string())),
+    }
+}
+
+impl Bidder {
+    pub fn input(&self, name: &str) -> Result<u8, Problem> {
+        let names: Vec<_> = self.interface().inputs.iter().map(|input| input.name.as_str()).collect();
+        let missing = || format!("there is no input `{name}`, only {}", names.join(", "));
+        let place = names.iter().position(|known| *known == name);
+        place.map(|place| place as u8).ok_or_else(|| Problem::new(StatusCode::NOT_FOUND, missing()))
+    }
+
+    /// Sends all the rows or none, and then waits so long for them to be saved.
+    pub async fn send(&self, round: u64, input: u8, rows: Rows, wait: Duration) -> Result<Sent, Problem> {
+        let window = self.window(round, self.interface().inputs[usize::from(input)].stage);
+        self.check_open(window).await?;
+        let (numbers, listing) =
+            (rows.iter().map(|row| row.0).collect::<Vec<_>>(), self.listing(round).await?);
+        let orders = orders::check(rows, self.interface(), input, self.client.party(), &listing)?;
+
+        // All waiting for operators comes before any signing, so that giving up means that nothing was sent.
+        self.host.timeout(PATIENCE, self.client.take_stock(window)).await.ok_or_else(Problem::unreachable)?;
+        let tickets = self.client.submit(window, orders).await.map_err(|error| match error {
+            Error::Orders(wrong) => {
+                let complaint = |(index, error): (usize, _)| Complaint { row: numbers[index], error };
+                Problem::in_rows(wrong.into_iter().map(complaint).collect())
+            }
+            error => anyhow!(error).into(),
+        })?;
+        self.client.flush().await.map_err(anyhow::Error::from)?;
+
+        let await_fate = async |ticket: Ticket| {
+            let bids = ticket.orders.len();
+            let verdict = self.host.timeout(wait, ticket.verdict()).await.and_then(Result::ok);
+            (judge(verdict.map(|verdict| verdict.fate)), bids)
+        };
+        let fates = join_all(tickets.into_iter().map(await_fate)).await;
+        let saved = fates.iter().filter(|((status, _), _)| *status == BidStatus::Saved).map(|it| it.1).sum();
+        let (status, reason) = fates.into_iter().map(|it| it.0).max().unwrap_or(judge(None));
+        Ok(Sent { status, bids: numbers.len(), saved, reason })
+    }
+
+    pub async fn bids(&self, round: u64) -> Result<Vec<Bid>> {
+        // A round reaches the archive before the client forgets it, so in this order it is never missed.
+        let sheets = self.client.sheets(round).await?;
+        Ok(self.archive.bids(round).await?.unwrap_or_else(|| self.latest_bids(&sheets)))
+    }
+
+    pub fn latest_bids(&self, sheets: &[Progress]) -> Vec<Bid> {
+        let mut slots: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for progress in sheets {
+            for (bid, value) in progress.sheet.sheet.header.bids.iter().zip(&progress.sheet.values) {
+                let value = value.as_deref().and_then(|text| serde_json::from_str(text).ok());
+                let content = Content {
+                    version: bid.version,
+                    withdrawn: bid.withdrawn,
+                    value: value.unwrap_or_default(),
+                };
+                slots.entry((bid.auction, bid.input, bid.slot)).or_default().push((content, progress));
+            }
+        }
+        let latest = slots.into_iter().filter_map(|((auction, input, slot), mut versions)| {
+            versions.sort_by_key(|(content, _)| content.version);
+            let (content, progress) = versions.pop()?;
+            let (status, reason) = judge(progress.fate);
+            let saved = versions.into_iter().rfind(|(_, progress)| progress.fate == Some(Fate::Saved));
+            Some(Bid {
+                auction,
+                input: self.interface().inputs.get(usize::from(input))?.name.clone(),
+                slot,
+                content,
+                status,
+                receipts: progress.receipts,
+                reason: reason.or(progress.objection.map(|objection| objection.to_string())),
+                earlier: saved.filter(|_| status != BidStatus::Saved).map(|(content, _)| content),
+            })
+        });
+        latest.collect()
+    }
+}

@@ -1,0 +1,82 @@
+//! Who may use the agent.
+//!
+//! - Other machines cannot connect: it listens on the loopback interface only.
+//! - Other users of this machine can connect, but lack the token. It is new at each start, so one that was sent
+//!   to whoever held the port in between is worth nothing.
+//! - Other web pages lack it too. It is never in a cookie, which a browser would send to every port of this
+//!   host. They are refused besides by `Origin`, and by `Host` if they have pointed a name of theirs here.
+
+use crate::problem::Problem;
+use axum::{
+    extract::{Request, State},
+    http::{HeaderMap, HeaderName, HeaderValue, StatusCode, header},
+    middleware::Next,
+    response::{IntoResponse, Response},
+};
+use std::sync::Arc;
+
+/// The page may load its own files and talk to the agent. It may do nothing else, and nobody may frame it.
+const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; \
+    connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+
+const ON_EVERY_RESPONSE: [(HeaderName, &str); 4] = [
+    (header::CONTENT_SECURITY_POLICY, POLICY),
+    (header::CACHE_CONTROL, "no-store"),
+    (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+    (HeaderName::from_static("cross-origin-resource-policy"), "same-origin"),
+];
+
+pub struct Guard {
+    port: u16,
+    token: String,
+}
+
+impl Guard {
+    pub fn new(port: u16) -> Self {
+        Self { port, token: hex::encode(rand::random::<[u8; 16]>()) }
+    }
+
+    pub fn url(&self) -> String {
+        format!("http://127.0.0.1:{}", self.port)
+    }
+
+    pub fn token(&self) -> &str {
+        &self.token
+    }
+
+    fn is_local(&self, headers: &HeaderMap) -> bool {
+        let Some(host) = headers.get(header::HOST).and_then(|host| host.to_str().ok()) else { return false };
+        let (name, port) = host.split_once(':').unwrap_or((host, "80"));
+        let is_ours = matches!(name, "127.0.0.1" | "localhost") && port.parse() == Ok(self.port);
+        is_ours && headers.get_all(header::ORIGIN).iter().all(|origin| *origin == format!("http://{host}"))
+    }
+
+    fn has_token(&self, headers: &HeaderMap) -> bool {
+        let shown = headers.get(header::AUTHORIZATION).and_then(|it| it.as_bytes().strip_prefix(b"Bearer "));
+        // These hashes are compared in constant time.
+        shown.is_some_and(|shown| blake3::hash(shown) == blake3::hash(self.token.as_bytes()))
+    }
+}
+
+/// For every request.
+pub async fn refuse_strangers(State(guard): State<Arc<Guard>>, request: Request, next: Next) -> Response {
+    let mut response = match guard.is_local(request.headers()) {
+        true => next.run(request).await,
+        false => {
+            Problem::new(StatusCode::FORBIDDEN, "the agent serves no other host or page").into_response()
+        }
+    };
+    response
+        .headers_mut()
+        .extend(ON_EVERY_RESPONSE.map(|(name, text)| (name, HeaderValue::from_static(text))));
+    response
+}
+
+/// For every request but those for the page and the API's description, which are the same for everyone.
+pub async fn demand_token(State(guard): State<Arc<Guard>>, request: Request, next: Next) -> Response {
+    if guard.has_token(request.headers()) {
+        return next.run(request).await;
+    }
+    let advice = "send the header in the bidder's agent.header; it is new each time the agent starts";
+    ([(header::WWW_AUTHENTICATE, "Bearer")], Problem::new(StatusCode::UNAUTHORIZED, advice)).into_response()
+}

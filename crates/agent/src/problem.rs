@@ -1,0 +1,75 @@
+//! The one form that every error takes.
+
+use axum::{
+    Json,
+    body::to_bytes,
+    http::{StatusCode, header},
+    response::{IntoResponse, Response},
+};
+use serde::Serialize;
+use utoipa::ToSchema;
+
+/// Why a request was not carried out. It may quote a bid, so it goes to the caller and never to a log.
+#[derive(Serialize, ToSchema)]
+pub struct Problem {
+    #[serde(skip)]
+    status: StatusCode,
+    error: String,
+    /// Every bid that is wrong.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    rows: Vec<Complaint>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Complaint {
+    /// The line of a CSV file, counted from 1, or the index in a JSON array, counted from 0.
+    pub row: usize,
+    pub error: String,
+}
+
+impl Problem {
+    pub fn new(status: StatusCode, error: impl Into<String>) -> Self {
+        Self { status, error: error.into(), rows: Vec::new() }
+    }
+
+    pub fn invalid(error: impl Into<String>) -> Self {
+        Self::new(StatusCode::UNPROCESSABLE_ENTITY, error)
+    }
+
+    pub fn in_rows(rows: Vec<Complaint>) -> Self {
+        let wrong = if rows.len() == 1 { "a bid is".into() } else { format!("{} bids are", rows.len()) };
+        Self { rows, ..Self::invalid(format!("nothing was sent, because {wrong} wrong")) }
+    }
+
+    pub fn unreachable() -> Self {
+        Self::new(StatusCode::SERVICE_UNAVAILABLE, "nothing was done, because too few operators answer")
+    }
+}
+
+impl From<anyhow::Error> for Problem {
+    fn from(error: anyhow::Error) -> Self {
+        Self::new(StatusCode::INTERNAL_SERVER_ERROR, format!("{error:#}"))
+    }
+}
+
+impl IntoResponse for Problem {
+    fn into_response(self) -> Response {
+        (self.status, Json(self)).into_response()
+    }
+}
+
+/// Gives the framework's own errors the same form.
+pub async fn restate(response: Response) -> Response {
+    const TEXT_BYTES_MAX: usize = 4 << 10;
+    let status = response.status();
+    let is_json = response.headers().get(header::CONTENT_TYPE).is_some_and(|kind| kind == "application/json");
+    if is_json || !status.is_client_error() {
+        return response;
+    }
+    let text = to_bytes(response.into_body(), TEXT_BYTES_MAX).await.unwrap_or_default();
+    let error = match String::from_utf8_lossy(&text) {
+        text if text.is_empty() => format!("{status}; /openapi.json lists what can be asked"),
+        text => text.into(),
+    };
+    Problem::new(status, error).into_response()
+}

@@ -1,0 +1,188 @@
+//! The deployed program and its auctions, as a caller needs to know them.
+//!
+//! What it releases is worked out here from its source, by this bidder's own compiler, and is nobody's claim.
+
+use crate::{bidder::Bidder, problem::Problem};
+use anyhow::{Context, Result};
+use bulkhead_client::Client;
+use bulkhead_compiler::{Split, explain::ReleaseKind};
+use bulkhead_language::{
+    Source,
+    interface::{self, Giver, Interface, Shape},
+    scalar::Scalar,
+};
+use serde::Serialize;
+use serde_json::{Map, Value, json};
+use utoipa::ToSchema;
+
+#[derive(Clone, Serialize, ToSchema)]
+pub struct Description {
+    name: String,
+    /// Of the compiled program. `bulkhead explain` prints the same.
+    hash: String,
+    source: String,
+    /// Who this agent is: `carrier-3`.
+    pub party: String,
+    stages: Vec<String>,
+    /// The JSON Schema of an auction's parameters.
+    parameters: Value,
+    inputs: Vec<Input>,
+    outputs: Vec<Output>,
+    /// What the program takes on trust.
+    assumption: String,
+    /// Every way in which the program lets anyone learn anything.
+    releases: Vec<Release>,
+    /// What no program can hide.
+    public_anyway: Vec<String>,
+}
+
+#[derive(Clone, Serialize, ToSchema)]
+struct Input {
+    name: String,
+    stage: u8,
+    /// How many bids a party may hold in one auction: 1 or 256.
+    slots: u16,
+    /// Whether it is for this party's role. Each auction says whether it is for this very party.
+    mine: bool,
+    /// Who may read it as it is, besides its sender. Null for a sealed bid.
+    readers: Option<String>,
+    /// The JSON Schema of one bid.
+    schema: Value,
+}
+
+#[derive(Clone, Serialize, ToSchema)]
+struct Output {
+    name: String,
+    stage: u8,
+    public: bool,
+    /// Its JSON Schema.
+    schema: Value,
+}
+
+#[derive(Clone, Serialize, ToSchema)]
+struct Release {
+    /// In the source.
+    line: usize,
+    text: String,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Auction {
+    auction: u32,
+    parameters: Value,
+    /// The inputs that this party may give in it.
+    inputs: Vec<String>,
+}
+
+impl Description {
+    /// This is heavy work.
+    pub fn of(client: &Client) -> Result<Self> {
+        let (program, compiled) = (client.program(), client.engine().program());
+        let (interface, party) = (compiled.interface(), client.party());
+        let split =
+            Split::of(&program.source, compiled.options).ok().context("the program does not compile")?;
+        let explanation = split.explain(Source { path: &program.name, text: &program.source });
+        let declared = roles(&interface.parameter_shape());
+        let is_mine = |giver: &Giver| match *giver {
+            Giver::Role(role) => role == party.role,
+            Giver::Parameter(word) => declared[word].is_none_or(|role| role == party.role),
+        };
+        let readers = |name: &str| {
+            let mut exposed = explanation.releases.iter().filter(|it| it.kind == ReleaseKind::Input);
+            exposed.find(|release| release.what == name).map(|release| release.to.clone())
+        };
+        let input = |input: &interface::Input| Input {
+            name: input.name.clone(),
+            stage: input.stage,
+            slots: if input.slots { 256 } else { 1 },
+            mine: input.givers.iter().any(is_mine),
+            readers: readers(&input.name),
+            schema: schema(interface, &input.shape),
+        };
+        let output = |output: &interface::Output| Output {
+            name: output.name.clone(),
+            stage: output.stage,
+            public: output.public,
+            schema: schema(interface, &output.shape),
+        };
+        Ok(Self {
+            name: interface.name.clone(),
+            hash: program.hash.to_string(),
+            source: program.source.clone(),
+            party: interface.party_name(party),
+            stages: interface.stages.clone(),
+            parameters: schema(interface, &interface.parameter_shape()),
+            inputs: interface.inputs.iter().map(input).collect(),
+            outputs: interface.outputs.iter().map(output).collect(),
+            assumption: explanation.assumption,
+            releases: explanation
+                .releases
+                .into_iter()
+                .map(|it| Release { line: it.line, text: it.text })
+                .collect(),
+            public_anyway: explanation.public_anyway,
+        })
+    }
+}
+
+/// The role that is declared for each column of a shape, if any is.
+fn roles(shape: &Shape) -> Vec<Option<u8>> {
+    match shape {
+        Shape::Member(role) => vec![Some(*role)],
+        Shape::Optional(value) => [vec![None], roles(value)].concat(),
+        Shape::Tuple(parts) => parts.iter().flat_map(roles).collect(),
+        Shape::Record(fields) => fields.iter().flat_map(|field| roles(&field.shape)).collect(),
+        Shape::Array(item, length) => roles(item).repeat(*length),
+        Shape::Scalar(_) | Shape::List(_) | Shape::Table(_) => vec![None; shape.columns().len()],
+    }
+}
+
+fn schema(interface: &Interface, shape: &Shape) -> Value {
+    let of = |shape| schema(interface, shape);
+    let party = |role: Option<u8>| {
+        let roles = (0..).zip(&interface.roles).filter(|(index, _)| role.is_none_or(|role| role == *index));
+        let names: Vec<_> = roles.map(|(_, role)| role.name.to_ascii_lowercase()).collect();
+        let example = names.first().map(|name| format!("{name}-0"));
+        json!({"type": "string", "pattern": format!("^({})-[0-9]+$", names.join("|")), "examples": [example]})
+    };
+    match shape {
+        Shape::Scalar(Scalar::Bool) => json!({"type": "boolean"}),
+        Shape::Scalar(Scalar::Party) => party(None),
+        Shape::Member(role) => party(Some(*role)),
+        Shape::Scalar(number) => {
+            json!({"type": "integer", "minimum": number.lowest() as i64, "maximum": number.highest() as u64})
+        }
+        Shape::Optional(value) => json!({"anyOf": [of(value), {"type": "null"}]}),
+        Shape::Tuple(parts) => {
+            let items: Vec<_> = parts.iter().map(of).collect();
+            json!({"type": "array", "prefixItems": items, "minItems": parts.len(), "maxItems": parts.len()})
+        }
+        Shape::Array(item, length) => {
+            json!({"type": "array", "items": of(item), "minItems": length, "maxItems": length})
+        }
+        Shape::Record(fields) => {
+            let properties: Map<_, _> = fields.iter().map(|it| (it.name.clone(), of(&it.shape))).collect();
+            let required = fields.iter().filter(|field| !matches!(field.shape, Shape::Optional(_)));
+            let required: Vec<_> = required.map(|field| &field.name).collect();
+            json!({"type": "object", "properties": properties, "required": required, "additionalProperties": false})
+        }
+        Shape::List(row) => json!({"type": "array", "items": of(row)}),
+        Shape::Table(value) => {
+            json!({"type": "object", "propertyNames": party(None), "additionalProperties": of(value)})
+        }
+    }
+}
+
+impl Bidder {
+    pub async fn auctions(&self, round: u64) -> Result<Vec<Auction>, Problem> {
+        self.check_open(self.window(round, self.stages() - 1)).await?;
+        let (interface, party) = (self.interface(), self.client.party());
+        let shape = interface.parameter_shape();
+        let describe = |auction, words: &[u64]| {
+            let inputs = interface.inputs.iter().filter(|input| interface.may_give(input, party, 0, words));
+            let inputs = inputs.map(|input| input.name.clone()).collect();
+            Auction { auction, parameters: interface.words_to_json(&shape, words), inputs }
+        };
+        Ok(self.listing(round).await?.iter().map(|(auction, words)| describe(*auction, words)).collect())
+    }
+}

@@ -1,0 +1,292 @@
+//! The JSON API. These handlers' comments and types are its OpenAPI description.
+//!
+//! Auctions are numbered afresh in each round, so every bid names its round. One that is late is refused, and
+//! never slides into the next round's auction of the same number.
+
+use crate::{
+    bidder::{PATIENCE, Seat},
+    bids::{Bid, BidStatus, Sent},
+    guard::{self, Guard},
+    orders::{self, NewBid, Rows},
+    page,
+    problem::{self, Problem},
+    program::{Auction, Description},
+    results::Results,
+    status::Status,
+};
+use axum::{
+    Json, Router,
+    body::Bytes,
+    extract::{DefaultBodyLimit, Path, Query, State},
+    http::{HeaderMap, StatusCode, header},
+    middleware::{from_fn_with_state, map_response},
+    response::{
+        IntoResponse, Response,
+        sse::{Event, KeepAlive, Sse},
+    },
+    routing::get,
+};
+use bulkhead_language::interface::Shape;
+use futures::stream;
+use serde::Deserialize;
+use serde_json::Value;
+use std::{sync::Arc, time::Duration};
+use utoipa::{
+    IntoParams, IntoResponses, OpenApi,
+    openapi::security::{Http, HttpAuthScheme, SecurityScheme},
+};
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+/// Enough for 200,000 bids as JSON.
+const BODY_BYTES_MAX: usize = 16 << 20;
+
+type Seated = State<Arc<Seat>>;
+type Answer<T> = Result<Json<T>, Problem>;
+
+#[derive(OpenApi)]
+#[openapi(
+    info(
+        title = "Bulkhead agent",
+        description = "Bid as one party, and read verified results. The bidder's folder has the address in \
+            agent.url and the token in agent.header. Any error is a Problem: 401 without the token, and 503 \
+            while too few operators answer."
+    ),
+    components(schemas(Problem, Sent)),
+    security(("token" = []))
+)]
+struct Outline;
+
+pub fn all(seat: Arc<Seat>, guard: Arc<Guard>) -> Router {
+    let (api, mut description) = OpenApiRouter::with_openapi(Outline::openapi())
+        .routes(routes!(status))
+        .routes(routes!(program))
+        .routes(routes!(auctions))
+        .routes(routes!(bids))
+        .routes(routes!(send_bids))
+        .routes(routes!(put_bid, withdraw_bid))
+        .routes(routes!(results))
+        .routes(routes!(stream_results))
+        .with_state(seat)
+        .split_for_parts();
+    let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    description.components.get_or_insert_default().add_security_scheme("token", bearer);
+    api.route_layer(from_fn_with_state(guard.clone(), guard::demand_token))
+        .route("/openapi.json", get(async move || Json(description)))
+        .merge(page::routes())
+        .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
+        .layer(map_response(problem::restate))
+        .layer(from_fn_with_state(guard, guard::refuse_strangers))
+}
+
+/// Whether the cluster answers, and which round takes bids
+///
+/// This never waits.
+#[utoipa::path(get, path = "/v1/status", responses((status = OK, description = "How things stand", body = Status)))]
+async fn status(State(seat): Seated) -> Json<Status> {
+    Json(seat.status())
+}
+
+/// The deployed program: its inputs, its outputs, and what it releases
+#[utoipa::path(get, path = "/v1/program", responses((status = OK, description = "The program", body = Description)))]
+async fn program(State(seat): Seated) -> Answer<Description> {
+    Ok(Json(seat.bidder().await?.description.clone()))
+}
+
+/// An open round's auctions
+#[utoipa::path(get, path = "/v1/rounds/{round}/auctions", params(Round), responses(
+    (status = OK, description = "Those that are listed so far, by number", body = Vec<Auction>),
+    (status = CONFLICT, description = "The round is not open", body = Problem),
+))]
+async fn auctions(State(seat): Seated, Path(Round { round }): Path<Round>) -> Answer<Vec<Auction>> {
+    Ok(Json(seat.bidder().await?.auctions(round).await?))
+}
+
+/// This party's bids in a round, and what has become of each
+#[utoipa::path(get, path = "/v1/rounds/{round}/bids", params(Round), responses(
+    (status = OK, description = "By auction, input and slot", body = Vec<Bid>),
+))]
+async fn bids(State(seat): Seated, Path(Round { round }): Path<Round>) -> Answer<Vec<Bid>> {
+    Ok(Json(seat.bidder().await?.bids(round).await?))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Path)]
+struct Round {
+    round: u64,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Path)]
+struct Target {
+    round: u64,
+    /// The program's name for this kind of bid.
+    input: String,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Path)]
+struct Slot {
+    auction: u32,
+    /// A party holds one bid in each slot. Use 0 unless you make several in one auction.
+    slot: u8,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+struct Wait {
+    /// How long to wait for the bids to be saved. The default is 20,000.
+    wait_ms: Option<u32>,
+}
+
+/// Only [`IntoResponses`] reads it.
+#[expect(dead_code)]
+#[derive(IntoResponses)]
+enum Sending {
+    /// Every bid is saved, and will count.
+    #[response(status = OK)]
+    Saved(Sent),
+    /// Some are not saved yet. The agent goes on sending them.
+    #[response(status = ACCEPTED)]
+    Pending(Sent),
+    /// The window is not open, or the operators refused some of the bids.
+    #[response(status = CONFLICT)]
+    Refused(Problem),
+    /// Some bids are wrong. None was sent.
+    #[response(status = UNPROCESSABLE_ENTITY)]
+    Wrong(Problem),
+    /// Too few operators answer. Nothing was sent.
+    #[response(status = SERVICE_UNAVAILABLE)]
+    Unreachable(Problem),
+}
+
+async fn send(
+    seat: &Seat,
+    Target { round, input }: Target,
+    Wait { wait_ms }: Wait,
+    read: impl FnOnce(&Shape) -> Result<Rows, Problem>,
+) -> Result<Response, Problem> {
+    let bidder = seat.bidder().await?;
+    let input = bidder.input(&input)?;
+    let rows = read(&bidder.interface().inputs[usize::from(input)].shape)?;
+    let wait = wait_ms.map_or(PATIENCE, |millis| Duration::from_millis(millis.into()));
+    let sent = bidder.send(round, input, rows, wait).await?;
+    let status = match sent.status {
+        BidStatus::Saved => StatusCode::OK,
+        BidStatus::Pending => StatusCode::ACCEPTED,
+        BidStatus::Unknown | BidStatus::Refused => {
+            return Err(Problem::new(StatusCode::CONFLICT, sent.failure()));
+        }
+    };
+    Ok((status, Json(sent)).into_response())
+}
+
+/// Send, amend or withdraw many bids
+///
+/// A CSV file has the columns `auction`, `slot` if need be, and the input's fields. A row whose fields are all
+/// empty withdraws. If any row is wrong, none is sent. It is safe to repeat a request.
+#[utoipa::path(post, path = "/v1/rounds/{round}/bids/{input}", params(Target, Wait), responses(Sending),
+    request_body(content((Vec<NewBid> = "application/json"), (String = "text/csv"))))]
+async fn send_bids(
+    State(seat): Seated,
+    Path(target): Path<Target>,
+    Query(wait): Query<Wait>,
+    headers: HeaderMap,
+    body: Bytes,
+) -> Result<Response, Problem> {
+    let is_csv =
+        headers.get(header::CONTENT_TYPE).is_some_and(|kind| kind.as_bytes().starts_with(b"text/csv"));
+    let read = |shape: &Shape| if is_csv { orders::from_csv(&body, shape) } else { orders::from_json(&body) };
+    send(&seat, target, wait, read).await
+}
+
+/// Send or amend one bid
+#[utoipa::path(put, path = "/v1/rounds/{round}/bids/{input}/{auction}/{slot}", params(Target, Slot, Wait),
+    request_body(content = Value, description = "As the input's schema says"), responses(Sending))]
+async fn put_bid(
+    State(seat): Seated,
+    Path(target): Path<Target>,
+    Path(Slot { auction, slot }): Path<Slot>,
+    Query(wait): Query<Wait>,
+    body: Bytes,
+) -> Result<Response, Problem> {
+    let value = serde_json::from_slice(&body).map_err(|error| format!("it is not JSON: {error}"));
+    let bid = value.map(|value: Value| NewBid { auction, slot, value: Some(value), withdraw: false });
+    send(&seat, target, wait, |_| Ok(vec![(0, bid)])).await
+}
+
+/// Withdraw one bid
+///
+/// Like a bid, a withdrawal counts once it is saved.
+#[utoipa::path(
+    delete,
+    path = "/v1/rounds/{round}/bids/{input}/{auction}/{slot}",
+    params(Target, Slot, Wait),
+    responses(Sending)
+)]
+async fn withdraw_bid(
+    State(seat): Seated,
+    Path(target): Path<Target>,
+    Path(Slot { auction, slot }): Path<Slot>,
+    Query(wait): Query<Wait>,
+) -> Result<Response, Problem> {
+    let bid = NewBid { auction, slot, value: None, withdraw: true };
+    send(&seat, target, wait, |_| Ok(vec![(0, Ok(bid))])).await
+}
+
+/// A round's results so far
+#[utoipa::path(get, path = "/v1/rounds/{round}/results", params(Round), responses(
+    (status = OK, description = "One for each stage that has been published", body = Vec<Results>),
+))]
+async fn results(State(seat): Seated, Path(Round { round }): Path<Round>) -> Answer<Vec<Results>> {
+    let (bidder, mut stages) = (seat.bidder().await?, Vec::new());
+    for stage in 0..bidder.stages() {
+        stages.extend(bidder.archive.results::<Results>(bidder.window(round, stage)).await?);
+    }
+    Ok(Json(stages))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+struct Start {
+    /// The first round to send. The default is to send only what is published from now on.
+    from: Option<u64>,
+}
+
+/// Results as they are published
+///
+/// Server-sent events, one for each window and in order. Each has its results on one `data:` line, and the id
+/// `ROUND-STAGE`. To carry on after a break without a gap, send the last id as `Last-Event-ID`.
+#[utoipa::path(get, path = "/v1/results", params(Start), responses(
+    (status = OK, description = "An endless stream", body = Results, content_type = "text/event-stream"),
+))]
+async fn stream_results(
+    State(seat): Seated,
+    Query(Start { from }): Query<Start>,
+    headers: HeaderMap,
+) -> Result<impl IntoResponse, Problem> {
+    let bidder = seat.bidder().await?;
+    let window_of = |id: &str| {
+        let (round, stage) = id.split_once('-')?;
+        Some(bidder.window(round.parse().ok()?, stage.parse().ok()?))
+    };
+    let seen = match headers.get("last-event-id") {
+        Some(id) => Some(
+            id.to_str().ok().and_then(window_of).ok_or_else(|| Problem::invalid("no event has that id"))?,
+        ),
+        None => bidder.archive.latest().filter(|_| from.is_none()),
+    };
+    let start = seen.map_or(bidder.window(from.unwrap_or(0), 0), |seen| seen.next(bidder.stages()));
+    let events = stream::try_unfold((bidder, start), async |(bidder, from)| {
+        let Some(window) = bidder.archive.first_from(from).await else { return anyhow::Ok(None) };
+        let event = Event::default().id(format!("{}-{}", window.round, window.stage));
+        let event = match bidder.archive.results::<Results>(window).await? {
+            Some(results) => event.json_data(results)?,
+            None => event.comment("the file of this window's results has been removed"),
+        };
+        let next = window.next(bidder.stages());
+        Ok(Some((event, (bidder, next))))
+    });
+    Ok(Sse::new(events).keep_alive(KeepAlive::default()))
+}

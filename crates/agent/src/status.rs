@@ -1,0 +1,88 @@
+//! How things stand: whether the cluster answers, and which window takes bids.
+
+use crate::bidder::{Bidder, SILENCE, Seat};
+use bulkhead_primitives::{Committee, Time, Window};
+use serde::Serialize;
+use std::sync::atomic::Ordering::Relaxed;
+use utoipa::ToSchema;
+
+#[derive(Serialize, ToSchema)]
+pub struct Status {
+    cluster: Reach,
+    operators: Operators,
+    /// Null until the operators have first answered.
+    window: Option<OpenWindow>,
+    /// The last window of which there are results.
+    latest_results: Option<PastWindow>,
+    /// Changes whenever the status of some bid may have.
+    bids_revision: u64,
+}
+
+#[derive(Serialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+enum Reach {
+    Connecting,
+    Connected,
+    /// Too few operators answer. Bids that are saved stay saved.
+    Unreachable,
+    /// The operators know no such deployment, or have not admitted this key to it.
+    NotAdmitted,
+}
+
+#[derive(Serialize, ToSchema)]
+struct Operators {
+    total: usize,
+    /// To how many there is a connection. One that hangs counts until its connection is given up.
+    connected: usize,
+    /// How many receipts save a bid, and how many signatures prove a result.
+    needed: usize,
+}
+
+/// The stage and round that take bids now.
+#[derive(Serialize, ToSchema)]
+struct OpenWindow {
+    round: u64,
+    stage: u8,
+    /// By this machine's clock. Null if the operators close windows by hand.
+    closes_in_ms: Option<u64>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct PastWindow {
+    round: u64,
+    stage: u8,
+}
+
+impl Seat {
+    pub fn status(&self) -> Status {
+        let bidder = self.bidder.borrow().clone();
+        let bidder = bidder.as_deref();
+        let cluster = match bidder {
+            Some(bidder) if bidder.is_in_touch() => Reach::Connected,
+            None if self.is_unknown.load(Relaxed) => Reach::NotAdmitted,
+            None if self.host.now().since(self.started) < SILENCE * 2 => Reach::Connecting,
+            _ => Reach::Unreachable,
+        };
+        Status {
+            cluster,
+            operators: Operators {
+                total: self.operators,
+                connected: bidder.map_or(0, |bidder| bidder.client.reachable().len()),
+                needed: Committee::of_size(self.operators).map_or(0, Committee::quorum),
+            },
+            window: bidder.map(Bidder::open_window),
+            latest_results: bidder
+                .and_then(|bidder| bidder.archive.latest())
+                .map(|Window { round, stage, .. }| PastWindow { round, stage }),
+            bids_revision: self.bids_revision.load(Relaxed),
+        }
+    }
+}
+
+impl Bidder {
+    fn open_window(&self) -> OpenWindow {
+        let (window, close) = self.current();
+        let closes_in_ms = (close != Time::NEVER).then(|| close.since(self.host.now()).as_millis() as u64);
+        OpenWindow { round: window.round, stage: window.stage, closes_in_ms }
+    }
+}

@@ -1,0 +1,40 @@
+use crate::home;
+use anyhow::Result;
+use bulkhead_agent::Agent;
+use bulkhead_client::Focus;
+use bulkhead_harness::local;
+use bulkhead_host::{Runtime, Threads};
+use std::path::PathBuf;
+
+/// Bid from a web page, or from any program by plain HTTP
+///
+/// Holds one bidder's key, and serves a page and a JSON API to its owner on this machine until Ctrl-C. Prints
+/// the page's address. A program finds the API's address in HOME/agent.url, the header to send in
+/// HOME/agent.header, and a description at /openapi.json.
+#[derive(Debug, clap::Args)]
+pub struct Arguments {
+    /// The bidder's folder, from `bulkhead bidder HOME init`
+    home: PathBuf,
+    /// The port to listen on, at 127.0.0.1 [default: any that is free]
+    #[arg(long)]
+    port: Option<u16>,
+    /// Fetch the public results of every auction, and not only of those that concern this party
+    #[arg(long)]
+    all: bool,
+}
+
+pub fn run(Arguments { home, port, all }: Arguments) -> Result<()> {
+    let (config, _lock) = home::open(&home)?;
+    let runtime = Runtime::new(Threads { light: 2, heavy: 2 })?;
+    runtime.block_on(async {
+        let interruption = local::interruption()?;
+        let agent = Agent::open(runtime.host(&home), config, &home, port.unwrap_or(0)).await?;
+        crate::print(format!("Open {}\n", agent.page_address()))?;
+        let focus = if all { Focus::EVERYTHING } else { Focus::OWN };
+        tokio::select! {
+            biased;
+            () = interruption => Ok(()),
+            Err(error) = agent.run(focus) => Err(error),
+        }
+    })
+}

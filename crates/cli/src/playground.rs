@@ -1,0 +1,190 @@
+//! What `bulkhead demo --serve` runs: a cluster, made-up rivals who bid in every round, and an agent for the user.
+
+use crate::{
+    access::ADMIN_KEY,
+    commands::{admin::QUOTA_BYTES, up::keep_running},
+    deployment::Rule,
+    files, home,
+};
+use anyhow::{Context, Result, ensure};
+use bulkhead_agent::Agent;
+use bulkhead_client::{Admin, Client, Config, Focus, Order};
+use bulkhead_harness::local::{self, Layout, LocalCluster, Size};
+use bulkhead_host::{Host, Runtime, Threads};
+use bulkhead_primitives::{DeploymentId, Party, Window};
+use bulkhead_protocol::{
+    admin::Phase,
+    motion::{Bidder, Change, Program, Schedule},
+    operator::Policy,
+};
+use bulkhead_workload::{Arbitrary, Row, Tidewater, Workload};
+use futures::{FutureExt, future::try_join_all};
+use std::{collections::VecDeque, convert::Infallible, path::PathBuf, time::Duration};
+use tokio::sync::Notify;
+
+/// In each of the program's families.
+const MEMBERS: u32 = 6;
+/// Two rounds take bids at once, and one more is slack.
+const ROUNDS_LISTED: u64 = 3;
+
+pub struct Playground {
+    pub rule: Rule,
+    pub program: Program,
+    pub folder: PathBuf,
+    /// Whom the user plays.
+    pub party: Party,
+    pub port: u16,
+    pub workers: u16,
+    pub period: Duration,
+    pub auctions: u32,
+    pub bids: u32,
+    pub seed: u64,
+}
+
+impl Playground {
+    /// Until Ctrl-C.
+    pub fn run(self) -> Result<()> {
+        let (layout, interface) = (Layout(std::path::absolute(&self.folder)?), self.rule.interface());
+        ensure!(!layout.cluster_file().exists(), "{} has a cluster in it already", self.folder.display());
+        let parties: Vec<_> = self.draw(0).parties().collect();
+        ensure!(parties.contains(&self.party), "the demo's parties are numbered from 0 to {}", MEMBERS - 1);
+        let key = files::read_or_create_key(&self.folder.join(ADMIN_KEY))?;
+        let runtime = Runtime::new(Threads { light: 2, heavy: 2 })?;
+        let host = runtime.host_without_disk();
+        runtime.block_on(async {
+            let interruption = local::interruption()?;
+            let (size, launcher) = (
+                Size { committee: interface.committee, workers: self.workers },
+                local::launcher(&std::env::current_exe()?),
+            );
+            eprintln!("Starting {} operators in {}.", size.committee.size(), self.folder.display());
+            let local = LocalCluster::found(layout, size, Policy::default(), key.public(), launcher)?;
+            let admin = Admin::of_all(&host, local.cluster(), &key)?;
+            tokio::select! {
+                biased;
+                () = interruption => Ok(()),
+                Err(error) = keep_running(&host, &local) => Err(error),
+                Err(error) = self.serve(&runtime, &admin, &parties) => Err(error),
+            }
+        })
+    }
+
+    async fn serve(&self, runtime: &Runtime, admin: &Admin, parties: &[Party]) -> Result<Infallible> {
+        let deployment = self.deploy(admin, parties).await?;
+        let start = async |party| {
+            let (config, _) = home::open(&self.home(party))?;
+            let config = Config { engine: Some(self.rule.engine.clone()), keep_rounds: 2, ..config };
+            anyhow::Ok(Client::start(runtime.host(self.home(party)), config).await?)
+        };
+        let rivals = try_join_all(parties.iter().copied().filter(|it| *it != self.party).map(start)).await?;
+
+        let (host, started) = (runtime.host_without_disk(), Notify::new());
+        let serve_user = async {
+            started.notified().await;
+            let home = self.home(self.party);
+            let (config, _lock) = home::open(&home)?;
+            let agent = Agent::open(runtime.host(&home), config, &home, self.port).await?;
+            let (address, welcomed) = (agent.page_address(), agent.welcomed());
+            let announcing = welcomed.map(|()| self.announce(rivals.len(), &address));
+            Ok(tokio::try_join!(agent.run(Focus::OWN), announcing)?.0)
+        };
+        tokio::select! {
+            biased;
+            outcome = serve_user => outcome,
+            outcome = self.play(&host, admin, deployment, &rivals, &started) => outcome,
+        }
+    }
+
+    fn home(&self, party: Party) -> PathBuf {
+        self.folder.join("bidders").join(self.rule.interface().party_name(party))
+    }
+
+    async fn deploy(&self, admin: &Admin, parties: &[Party]) -> Result<DeploymentId> {
+        admin.until(admin.committee().quorum(), |status| (status.phase == Phase::Ready).then_some(())).await;
+        admin
+            .change(Change::Deploy { program: self.program.clone().into(), schedule: Schedule::BY_HAND })
+            .await?;
+        let deployment = admin.deployment(&self.program.name).await;
+        let bidder = |&party| {
+            let key = home::create(&self.home(party), admin.cluster(), &self.program.name)?;
+            Ok(Bidder { party, key, quota_bytes: QUOTA_BYTES })
+        };
+        admin
+            .change(Change::Admit { deployment, bidders: parties.iter().map(bidder).collect::<Result<_>>()? })
+            .await?;
+        Ok(deployment)
+    }
+
+    /// Lists each round ahead of time, and has the rivals bid as each window opens. The clock starts once they
+    /// have bid in the first.
+    async fn play(
+        &self,
+        host: &Host,
+        admin: &Admin,
+        deployment: DeploymentId,
+        rivals: &[Client],
+        started: &Notify,
+    ) -> Result<Infallible> {
+        let (mut window, mut rounds, mut listed) = (Window::first(deployment), VecDeque::new(), 0);
+        loop {
+            while listed < window.round + ROUNDS_LISTED {
+                let workload = self.draw(listed);
+                let parameters = workload.auctions.iter().map(|listing| listing.parameters.clone());
+                // If this machine has slept, the round is over and stays empty.
+                admin.list(deployment, listed, 0, parameters).await.ok();
+                rounds.push_back(workload);
+                listed += 1;
+            }
+            try_join_all(rivals.iter().map(|rival| bid(rival, window, &rounds[0]))).await?;
+            if window == Window::first(deployment) {
+                let schedule = Schedule { round: 0, close: host.now() + self.period, period: self.period };
+                admin.change(Change::Reschedule { deployment, schedule }).await?;
+                started.notify_one();
+            }
+            try_join_all(rivals.iter().map(|rival| read_results(rival, window))).await?;
+            window = window.next(self.program.form.stages);
+            if window.stage == 0 {
+                rounds.pop_front();
+            }
+        }
+    }
+
+    fn announce(&self, rivals: usize, address: &str) -> Result<()> {
+        let (party, seconds) = (self.rule.interface().party_name(self.party), self.period.as_secs_f64());
+        eprintln!("You are {party}, among {rivals} made-up parties. A window closes every {seconds} s.");
+        eprintln!("Your folder is {}. Ctrl-C ends it all.", self.home(self.party).display());
+        crate::print(format!("Open {address}\n"))
+    }
+
+    /// One round: like real freight traffic for the rules that it is known for, and otherwise by types alone.
+    fn draw(&self, round: u64) -> Workload {
+        let (auctions, bids, seed) = (self.auctions, self.bids, self.seed.wrapping_add(round));
+        let freight =
+            Tidewater { auctions, bids, seed, carriers: MEMBERS, shippers: MEMBERS, ..Tidewater::default() };
+        let anything = Arbitrary { rounds: 1, auctions, seed, members: MEMBERS, ..Arbitrary::default() };
+        let interface = self.rule.interface();
+        freight.generate(interface).unwrap_or_else(|_| anything.generate(interface))
+    }
+}
+
+/// Sends a rival's part of a workload, and waits for its fate.
+async fn bid(rival: &Client, window: Window, workload: &Workload) -> Result<()> {
+    let is_due = |row: &&Row| row.party == rival.party() && workload.stage(row) == window.stage;
+    let order = |row: &Row| Order {
+        auction: row.auction,
+        input: row.input as u8,
+        slot: row.slot,
+        version: Some(row.version),
+        value: workload.json(row),
+    };
+    // The only orders that it can refuse are those for a round that stayed empty.
+    let tickets = rival.submit(window, workload.rows.iter().filter(is_due).map(order).collect()).await;
+    try_join_all(tickets.into_iter().flatten().map(|ticket| ticket.verdict())).await?;
+    Ok(())
+}
+
+/// A client holds on to a round until its results are read.
+async fn read_results(rival: &Client, window: Window) -> Result<()> {
+    let published = rival.results(window, &Focus::OWN).await.context("a rival cannot read its results")?;
+    Ok(rival.mark_read(&published.head.statement).await?)
+}

@@ -1,0 +1,213 @@
+//! The bidder's agent, by plain HTTP. Its page is tested in `crates/agent/browser`.
+
+use crate::{
+    Expect, Running, Turn, bulkhead,
+    documents::{abridges, blocks},
+    example, success,
+};
+use serde_json::{Value as Json, json};
+use std::{
+    fs,
+    io::{BufRead, BufReader, Read, Write},
+    net::TcpStream,
+    os::unix::fs::PermissionsExt,
+    path::{Path, PathBuf},
+    process::{Command, Stdio},
+    thread,
+    time::Duration,
+};
+use tempfile::TempDir;
+
+const GUIDE: &str = include_str!("../../../../docs/bidding.md");
+
+/// Starts a command that serves a page, and waits until it does.
+fn serve(command: &mut Command) -> Running {
+    let mut running = Running(command.stdout(Stdio::piped()).spawn().unwrap());
+    let mut line = String::new();
+    BufReader::new(running.0.stdout.take().unwrap()).read_line(&mut line).unwrap();
+    assert!(line.starts_with("Open http://127.0.0.1:"), "{line}");
+    running
+}
+
+fn close(cluster: &Path, deployment: &str) {
+    bulkhead("admin --cluster {} close {}", &[&cluster.join("cluster.toml"), &deployment]).succeeds();
+}
+
+/// The agent of the bidder with this folder.
+struct Agent(PathBuf);
+
+impl Agent {
+    fn file(&self, name: &str) -> String {
+        fs::read_to_string(self.0.join(name)).unwrap().trim().into()
+    }
+
+    fn host(&self) -> String {
+        self.file("agent.url").replace("http://", "")
+    }
+
+    fn owner(&self) -> String {
+        format!("Host: {}\r\n{}", self.host(), self.file("agent.header"))
+    }
+
+    fn open(&self, request: &str, headers: &str, body: &str) -> TcpStream {
+        let mut stream = TcpStream::connect(self.host()).unwrap();
+        stream.set_read_timeout(Some(Duration::from_secs(300))).unwrap();
+        let text = format!("{request} HTTP/1.0\r\n{headers}\r\nContent-Length: {}\r\n\r\n{body}", body.len());
+        stream.write_all(text.as_bytes()).unwrap();
+        stream
+    }
+
+    fn ask_with(&self, request: &str, headers: &str, body: &str) -> (u16, Json) {
+        let mut answer = String::new();
+        self.open(request, headers, body).read_to_string(&mut answer).unwrap();
+        let (head, body) = answer.split_once("\r\n\r\n").unwrap();
+        (head[9..12].parse().unwrap(), serde_json::from_str(body).unwrap_or_default())
+    }
+
+    fn ask(&self, request: &str, body: &str) -> (u16, Json) {
+        self.ask_with(request, &self.owner(), body)
+    }
+
+    fn until(&self, path: &str, holds: impl Fn(&Json) -> bool) -> Json {
+        for _ in 0..3_000 {
+            if let (200, answer) = self.ask(&format!("GET {path}"), "")
+                && holds(&answer)
+            {
+                return answer;
+            }
+            thread::sleep(Duration::from_millis(50));
+        }
+        panic!("{path} still gives {:?}", self.ask(&format!("GET {path}"), ""));
+    }
+
+    fn events(&self, path: &str, header: &str) -> impl Iterator<Item = Json> + use<> {
+        let stream = self.open(&format!("GET {path}"), &(self.owner() + header), "");
+        let lines = BufReader::new(stream).lines().map(Result::unwrap);
+        lines.filter_map(|line| Some(serde_json::from_str(line.strip_prefix("data:")?).unwrap()))
+    }
+}
+
+#[test]
+fn the_guide_to_bidding_works() {
+    let (_turn, folder) = (Turn::take(), TempDir::new().unwrap());
+    let _demo =
+        serve(bulkhead("demo --serve --out demo --auctions 20 --window 3600", &[]).current_dir(&folder));
+    let code = |wanted| blocks(GUIDE).filter(|(kind, ..)| *kind == wanted).map(|it| it.2).collect::<String>();
+
+    let script = code("sh");
+    let printed = Command::new("bash").args(["-ec", &script]).current_dir(&folder).succeeds();
+    let shown: Vec<_> = script.lines().filter_map(|line| line.strip_prefix("# ")).collect();
+    assert_eq!(shown.len(), printed.lines().count(), "{printed}");
+    for (shown, printed) in shown.into_iter().zip(printed.lines()) {
+        assert!(abridges(shown, printed), "it printed\n{printed}\nand not\n{shown}");
+    }
+
+    let mut python = Command::new("python3");
+    python.args(["-c", &code("python"), "demo/bidders/carrier-0"]).current_dir(&folder);
+    let mut python = python.stdout(Stdio::piped()).spawn().unwrap();
+    let mut printed = BufReader::new(python.stdout.take().unwrap()).lines().map(Result::unwrap);
+    assert!(printed.next().unwrap().starts_with("{'status': 'saved'"));
+    close(&folder.path().join("demo"), "lane");
+    assert!(printed.filter(|line| line.starts_with("won auction")).count() > 0);
+    success(python.wait_with_output().unwrap());
+
+    let (_, description) = Agent(folder.path().join("demo/bidders/carrier-0")).ask("GET /openapi.json", "");
+    for (path, methods) in description["paths"].as_object().unwrap() {
+        for method in methods.as_object().unwrap().keys() {
+            assert!(GUIDE.contains(&format!("`{} {path}`", method.to_uppercase())), "{method} {path}");
+        }
+    }
+}
+
+#[test]
+fn only_its_owner_can_use_an_agent() {
+    let home = TempDir::new().unwrap();
+    let (agent, cluster) = (Agent(home.path().into()), home.path().join("cluster.toml"));
+    let operator = |number| {
+        let key = bulkhead("keygen --out {}", &[&home.path().join(format!("{number}.key"))]).succeeds();
+        format!(
+            "[[operators]]\nkey = '{}'\ncontrol = '127.0.0.1:1'\ngateways = ['127.0.0.1:1']\n",
+            key.trim()
+        )
+    };
+    fs::write(&cluster, (0..4).map(operator).collect::<String>()).unwrap();
+    bulkhead("bidder {} init --cluster {} --deployment lane", &[&home.path(), &cluster]).succeeds();
+    let running = serve(&mut bulkhead("agent {}", &[&home.path()]));
+    assert_eq!(fs::metadata(home.path().join("agent.header")).unwrap().permissions().mode() & 0o077, 0);
+
+    let (owner, host, token) = (agent.owner(), agent.host(), agent.file("agent.header"));
+    let status = |headers: String| agent.ask_with("GET /v1/status", &headers, "").0;
+    assert_eq!(status(format!("{owner}\r\nOrigin: http://{host}")), 200);
+    assert_eq!(status(owner.replace("127.0.0.1", "localhost")), 200);
+    assert_eq!(status(owner[..owner.len() - 1].into()), 401);
+    assert_eq!(status(owner.replace("127.0.0.1", "rebound.example")), 403);
+    assert_eq!(status(token.clone()), 403);
+    for origin in ["https://other.example", "http://127.0.0.1:1", "null"] {
+        assert_eq!(status(format!("{owner}\r\nOrigin: {origin}")), 403);
+    }
+    for (path, methods) in agent.ask("GET /openapi.json", "").1["paths"].as_object().unwrap() {
+        for method in methods.as_object().unwrap().keys() {
+            let request = format!("{} {}", method.to_uppercase(), path.replace(['{', '}'], ""));
+            assert_eq!(agent.ask_with(&request, &format!("Host: {host}"), "").0, 401, "{request}");
+        }
+    }
+    agent.until("/v1/status", |status| status["cluster"] == "unreachable");
+
+    drop(running);
+    let _running = serve(&mut bulkhead("agent {}", &[&home.path()]));
+    assert_eq!(status(format!("Host: {}\r\n{token}", agent.host())), 401);
+}
+
+#[test]
+fn an_agent_loses_nothing_to_crashes_and_logs_no_bid() {
+    let (_turn, folder) = (Turn::take(), TempDir::new().unwrap());
+    let (cluster, log) = (folder.path().join("cluster"), folder.path().join("log"));
+    let agent = Agent(cluster.join("bidders/carrier-0"));
+    let up = || Running::up(bulkhead("up {} {}", &[&cluster, &example("tender")]));
+    let start = || {
+        let log = fs::File::options().append(true).create(true).open(&log).unwrap();
+        serve(bulkhead("agent {}", &[&agent.0]).env("BULKHEAD_LOG", "trace").stderr(log))
+    };
+    let bid = |place: &str, price: i64| {
+        agent.ask(&format!("PUT /v1/rounds/{place}"), &json!({"price": price}).to_string())
+    };
+    let (operators, running) = (up(), start());
+    assert_eq!(bid("0/bids/offers/0/0?wait_ms=300000", 918_273_001).0, 200);
+    assert_eq!(bid("0/bids/offers/0/0", -918_273_002).0, 422);
+    assert_eq!(bid("9/bids/offers/0/0", 918_273_002).0, 409);
+
+    // An amendment made while the cluster is down outlives the agent, and is sent when both are back.
+    drop(operators);
+    agent.until("/v1/status", |status| status["operators"]["connected"] == 0);
+    assert_eq!(bid("0/bids/offers/0/0?wait_ms=0", 918_273_003).0, 202);
+    let held = agent.until("/v1/rounds/0/bids", |bids| bids[0]["status"] == "pending");
+    assert_eq!(held[0]["earlier"]["value"]["price"], 918_273_001);
+    drop(running);
+    let (running, _operators) = (start(), up());
+    agent.until("/v1/rounds/0/bids", |bids| bids[0]["status"] == "saved");
+
+    // Rounds that close while it is away are in its stream all the same.
+    assert_eq!(bid("1/bids/offers/0/0?wait_ms=300000", 918_273_004).0, 200);
+    drop(running);
+    close(&cluster, "tender");
+    let running = start();
+    let price = |event: Json| event["auctions"][0]["public"]["price"].clone();
+    assert_eq!(agent.events("/v1/results?from=0", "").next().map(price).unwrap(), 918_273_003);
+    agent.until("/v1/status", |status| status["window"]["round"] == 1);
+    assert_eq!(bid("0/bids/offers/0/0", 918_273_005).0, 409);
+
+    // With nothing left but its key, it finds its bid again and can amend it.
+    drop(running);
+    let kept = ["identity.key", "bidder.toml"].map(|name| (agent.0.join(name), agent.file(name)));
+    fs::remove_dir_all(&agent.0).and_then(|()| fs::create_dir(&agent.0)).unwrap();
+    kept.into_iter().for_each(|(path, text)| fs::write(path, text).unwrap());
+    let _running = start();
+    agent.until("/v1/rounds/1/bids", |bids| bids[0]["status"] == "saved" && bids[0]["value"].is_null());
+    assert_eq!(bid("1/bids/offers/0/0?wait_ms=300000", 918_273_006).0, 200);
+    let mut events = agent.events("/v1/results", "\r\nLast-Event-ID: 0-0");
+    close(&cluster, "tender");
+    assert_eq!(events.next().map(price).unwrap(), 918_273_006);
+
+    let log = fs::read_to_string(log).unwrap();
+    assert!(log.contains("sheet-recovered") && !log.contains("91827300"));
+}
