@@ -1,0 +1,54 @@
+# What the simulator found, and what it missed
+
+**The problem.** The dangerous bugs here need two or three faults in one order, within milliseconds of a close. Runs of real
+processes take a minute each and never happen the same way twice.
+
+**What we built.** Our own executor of about 250 lines: one thread, a seeded choice of the next task, and virtual time. Under the
+unchanged nodes are a disk that tears unsynced writes and a network of frames. Nothing above the host is faked, not even
+signatures. We expected those to dominate and to need a shortcut. They do not: the profile is flat, no function has more than
+about 5%, and 12 seeds with 610 s of virtual time took 11 s of one core. Each seed turns on only about half the kinds of fault, and
+two faults in five wait for the next close.
+
+## Found
+
+| seeds | what happened | mended by |
+| --- | --- | --- |
+| 42 of the first 150 | Bidders waited for ever. Reading the code gave two causes, which we mended together and did not tell apart. A bidder more than four rounds behind could never learn its round's epoch, so never decrypt. And the simulation's own bidder deadlocked | operators keep answering with the epoch |
+| 266, 497 | A mere restart between a deployment and a worker's first write made the shard count as an empty disk. With two operators out, it could never rebuild | the control node remembers which shards were ever served |
+| 501, 621, 1456 | A disk lost halfway through the first ceremony stopped it for good | see [founding](42-founding.md) |
+| 2228, 3078 | A worker was down for a while, so its shard moved to a sibling's empty disk. With t operators faulty there were never five to rebuild from, although the old disk had come back | the old worker hands its journals over |
+| 2005, 2967, 3068 | The simulation's own mistakes: a bidder that skipped a window after a restart, and a deadline that fell while faults still struck | the deadline counts from the last close |
+
+Every one of the system's bugs was a stall, none a wrong result. Two of the four have the same shape: *the system declared a disk lost
+that was not*, and so spent one of the two faults that it can bear.
+
+For the move we weighed three other answers. Calling it outside the fault model was tempting, since a move is defined as a lost
+disk; but in seed 3078 the only faulty operator was one cheater, and it was we who chose to move. Letting a moved shard go on with
+four peers loses a saved bid if two of the four cheat. Moving the shard back is wrong once the new home has signed anything.
+
+## Missed
+Passing seeds say little until the checks have been seen to fail. So we planted bugs, one at a time:
+
+| planted | seeds that caught it |
+| --- | --- |
+| receipts go on after the seal | 88 of 100 |
+| a shard is cleared before the other shards are fixed | 59 of 100 |
+| a receipt without a sync | 30 of 100 |
+| an opening on four vectors | 4 of 100 |
+| a sheet counts as saved on four receipts | **0** of 100; 10 of 10 once the history counted receipts for itself |
+| a recovering worker leaves its peers' sheets out of its book | **0** of 150; then 4 of 150, and a staged test always |
+| a receipt from an ended life still counts | **0** of 250 |
+| a restarted control node votes at once | **0** of 250 |
+| a hold is signed without writing the book's list | **0** of 250 |
+
+The protocol has so much slack that one missing safeguard seldom loses anything. Checking outcomes finds little; checking the rule
+itself, as by counting receipts, finds it at once. The last three have no such check in the simulator.
+
+The recovery bug taught us that a harsher simulator can be a weaker one. A dead peer's connections stayed silently open for up to
+5 s even after it was back, so every rejoin took 3 to 5 s, and no run could lose several disks within one window. Once a
+rebooted machine answered with a reset, as TCP does, the bug showed. Our first plant for it, no recovery at all, was never caught
+either; as far as we can tell, such a worker does not report itself ready before its windows are over, so no second disk was taken.
+
+Keeping failed seeds is worth less than we thought. By the time that the handover was written, other changes had shifted the
+schedules, and seeds 2228 and 3078 passed without using it. Hence `tests/coming_back.rs`, whose two tests fail when the code that they
+guard is taken out.
