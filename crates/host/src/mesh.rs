@@ -92,6 +92,11 @@ impl Mesh {
         );
     }
 
+    /// Drops our link to an operator, until it is routed again.
+    pub fn forget(&self, operator: OperatorId) {
+        self.0.routes.write().remove(&operator);
+    }
+
     /// Hears `operator` on a link that it dialled. The caller has checked that the key is that operator's.
     pub fn adopt(&self, operator: OperatorId, link: Link) {
         // It is evidently up, so if we have been failing to reach it, now is the time to try.

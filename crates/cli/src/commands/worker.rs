@@ -37,6 +37,7 @@ pub fn run_on(arguments: Arguments, wrap: impl FnOnce(Host, &SecretKey, &Operato
     let (operator, key) = node::read_operator(&path)?;
     let config =
         Config::new(&operator, index).with_context(|| format!("{} has no worker {index}", path.display()))?;
+    keep_freed_memory();
     let cores = Threads::default().heavy;
     let threads = Threads {
         light: light_threads.unwrap_or((cores / 8).clamp(2, 8)),
@@ -53,4 +54,15 @@ pub fn run_on(arguments: Arguments, wrap: impl FnOnce(Host, &SecretKey, &Operato
         node::of_worker(ready, &counters)
     };
     runtime.block_on(node::run(process, worker, read))
+}
+
+/// The allocator gives free pages back after a second, in the middle of a computation that is about to use
+/// them again. A worker's needs come round with every close, so it keeps them for longer than a round.
+#[expect(unsafe_code, reason = "the allocator's options have no safe interface")]
+fn keep_freed_memory() {
+    /// `mi_option_purge_delay`, which the bindings leave out.
+    const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
+    const HALF_AN_HOUR_MS: std::ffi::c_long = 30 * 60 * 1000;
+    // SAFETY: this stores an integer in the allocator's table, and no other thread has started yet.
+    unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY, HALF_AN_HOUR_MS) }
 }

@@ -17,6 +17,8 @@ use std::{
 
 /// About a millisecond of work, which is as much as a light task should do at once.
 const BATCH_SHEETS: usize = 64;
+/// With a backlog, a longer batch delays nobody further, and costs less for each signature.
+const BACKLOG_BATCH_SHEETS: usize = 256;
 const BATCHES_AT_ONCE: usize = 3;
 /// The least time from one batch to the next, unless that one is full.
 const GATHERING: Duration = Duration::from_millis(4);
@@ -65,7 +67,8 @@ impl Checks {
             if self.gathering.is_some() && self.waiting() < BATCH_SHEETS {
                 return;
             }
-            let batch: Vec<_> = std::iter::from_fn(|| self.take_turn()).take(BATCH_SHEETS).collect();
+            let size = (self.waiting() / BATCHES_AT_ONCE).clamp(BATCH_SHEETS, BACKLOG_BATCH_SHEETS);
+            let batch: Vec<_> = std::iter::from_fn(|| self.take_turn()).take(size).collect();
             let host = self.host.clone();
             self.running.push(self.host.spawn(async move { check(batch, &host) }));
             self.gathering = Some(self.host.sleep(GATHERING));

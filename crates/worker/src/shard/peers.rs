@@ -10,7 +10,8 @@ use crate::{
 };
 use bulkhead_host::{Event, Inbox};
 use bulkhead_primitives::codec;
-use std::sync::Arc;
+use bulkhead_protocol::incarnation::Scope;
+use std::{collections::BTreeMap, sync::Arc};
 use tokio::sync::Semaphore;
 
 /// What a note costs beyond its bytes: about the check of one signature.
@@ -19,8 +20,16 @@ const ROOM_BYTES: usize = 2 * COUNTERPART_LIMITS.frame_bytes;
 
 pub async fn follow_routes(post: Arc<Post>) {
     let (worker, mut view) = (&post.worker, post.worker.view());
+    let (scope, mut lives) =
+        (Scope::Shard { deployment: post.deployment, index: post.index }, BTreeMap::new());
     loop {
         for peer in worker.roster.committee().peers(worker.me) {
+            // A link to a machine that has lost power looks alive for a long time.
+            let life = view.ledger.life(scope, peer);
+            if lives.insert(peer, life).is_some_and(|before| before != life) {
+                post.counterparts.forget(peer);
+                post.joint.forget(peer);
+            }
             if let Some((address, key)) =
                 view.route(peer, post.deployment, post.index).zip(worker.roster.key(peer))
             {
