@@ -23,6 +23,10 @@ use tokio::sync::oneshot;
 
 /// More orders than this are signed among the heavy tasks.
 const LIGHT_ORDERS: usize = 256;
+/// Enough until the year 2112.
+const VERSIONS_A_MICROSECOND: u64 = 1 << 12;
+/// About a second's worth.
+const JUMP_MAX: u64 = 1 << 32;
 
 /// A bid, an amendment or a withdrawal.
 #[derive(Clone, PartialEq, Eq)]
@@ -162,7 +166,8 @@ impl Client {
 
     /// No process can know that its disk is current, so before it first chooses a version in a shard it takes
     /// back the sheets that the operators hold under its own signature. Every saved sheet is with one of any
-    /// quorum. A cheater may be hiding an unsaved one, hence the random jump.
+    /// quorum. A cheater may be hiding an unsaved one, to bring it out at the close. So versions also follow the
+    /// clock, which puts them above that one; and jump at random, which keeps them off it if the clock was set back.
     async fn recover(&self, shard: Shard, desk: &mut Desk) {
         let is_answer =
             move |reply: &Reply| matches!(reply, Reply::MySheets { shard: of, .. } if *of == shard);
@@ -187,8 +192,9 @@ impl Client {
         }
         self.post(shard.window.round, Signing { fresh, carriers: BTreeMap::new() }, desk);
         let highest = desk.in_window(shard.window).map(|(it, row)| it.sheet.header.bids[*row].version).max();
-        let jump = desk.random.random_range(1..1 << 48);
-        desk.floors.insert(shard, highest.unwrap_or(0).saturating_add(jump));
+        let by_clock = self.0.host.now().unix_micros.saturating_mul(VERSIONS_A_MICROSECOND);
+        let jump = desk.random.random_range(1..=JUMP_MAX);
+        desk.floors.insert(shard, highest.unwrap_or(0).max(by_clock).saturating_add(jump));
     }
 }
 

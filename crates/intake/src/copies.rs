@@ -10,7 +10,7 @@
 use crate::{
     BookName, Commit, Intake, Message, RETRY_TICKS,
     messages::Record,
-    store::{Allowance, Store, Usage},
+    store::{Allowance, Places, Store, Usage},
 };
 use bulkhead_primitives::OperatorId;
 use bulkhead_protocol::{
@@ -52,6 +52,7 @@ pub(crate) struct Copy {
     fetch_retry: Retry,
     /// The end of the stretch that the last request for sheets was for.
     asked_until: usize,
+    members: Places,
     usage: Usage,
 }
 
@@ -125,12 +126,14 @@ impl Copy {
         self.fetch_retry = Retry::default();
     }
 
-    /// Moves past the sheets that have arrived. A book that overruns a quota is never held beyond that.
+    /// Moves past the sheets that have arrived. A book is never held beyond a repeat, or an overrun of a quota.
     fn catch_up(&mut self, store: &Store, ledger: &Ledger) {
         while let Some(place) = self.ids.get(self.places.len()).and_then(|id| store.place(id)) {
-            if !self.logged && !self.usage.has_room(store.at(place), Allowance::Book, ledger) {
+            let fits = !self.members.contains(place) && self.usage.has_room(store.at(place), Allowance::Book, ledger);
+            if !self.logged && !fits {
                 return;
             }
+            self.members.insert(place);
             self.usage.add(store.at(place));
             self.places.push(place);
             if self.places.len() == self.asked_until {
@@ -188,6 +191,7 @@ impl Copies {
             let sheet = store.sheets().get(place as usize)?;
             copy.ids.push(sheet.id());
             copy.places.push(place);
+            copy.members.insert(place);
             copy.usage.add(sheet);
         }
         copy.journaled = copy.places.len();

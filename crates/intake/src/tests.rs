@@ -462,3 +462,11 @@ fn what_a_peer_serves_of_sealed_books_does_not_use_up_its_allowance() {
     let own = bench.sheet(0, 1);
     assert!(is_held(&mut bench, vec![own]));
 }
+
+/// Or one operator could fill seven quotas of every honest party, with one sheet of each.
+#[test]
+fn a_book_that_has_a_sheet_twice_is_not_held() {
+    let mut bench = Bench::new(0);
+    let sheet = bench.sheet(0, 1);
+    assert!(!is_held(&mut bench, vec![sheet; 2]));
+}

@@ -127,6 +127,25 @@ fn a_hidden_sheet_does_not_make_an_equivocator_of_a_bidder_that_lost_its_disk() 
     });
 }
 
+/// Each life is shown none of the sheets before it, and they all end up in the agreed set.
+#[test]
+fn nor_does_a_hidden_sheet_outrank_a_later_one() {
+    test(|exchange| async move {
+        set_reserves(&exchange, 500).await;
+        for price in [900; 11].into_iter().chain([400]) {
+            let hide: Lie = Arc::new(|_, reply| match reply {
+                Reply::MySheets { shard, .. } => Some(Reply::MySheets { shard, sheets: Vec::new() }),
+                reply => Some(reply),
+            });
+            let carrier = exchange.client_hearing(CARRIER, hide).await;
+            assert_eq!(send(&carrier, offer(0, price)).await, Fate::Saved);
+            exchange.machine(CARRIER).wipe();
+            exchange.world.sleep(Duration::from_secs(2)).await;
+        }
+        assert_eq!(exchange.results(&exchange.client(CARRIER).await).await, [(0, won(500))]);
+    });
+}
+
 #[test]
 fn two_operators_that_lie_about_everything_and_answer_first_change_nothing() {
     test(|exchange| async move {
