@@ -129,7 +129,8 @@ impl Copy {
     /// Moves past the sheets that have arrived. A book is never held beyond a repeat, or an overrun of a quota.
     fn catch_up(&mut self, store: &Store, ledger: &Ledger) {
         while let Some(place) = self.ids.get(self.places.len()).and_then(|id| store.place(id)) {
-            let fits = !self.members.contains(place) && self.usage.has_room(store.at(place), Allowance::Book, ledger);
+            let fits = !self.members.contains(place)
+                && self.usage.has_room(store.at(place), Allowance::Book, ledger);
             if !self.logged && !fits {
                 return;
             }

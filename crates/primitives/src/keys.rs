@@ -164,6 +164,18 @@ mod tests {
         }
     }
 
+    /// A key of order 2 and a commitment of order 4. Without the cofactor this never verifies alone, and verifies in
+    /// some batches, so operators would disagree on whether a sheet is signed.
+    #[test]
+    fn a_signature_of_small_order_gets_one_verdict_alone_and_in_every_batch() {
+        let key: PublicKey = format!("ec{}7f", "ff".repeat(30)).parse().unwrap();
+        let (honest, signature) = (SecretKey::from_seed(&[1; 32]), Signature([0; 64]));
+        let alone = key.verify(&Digest::ZERO, &signature);
+        let mut claims = vec![(honest.public(), Digest::ZERO, honest.sign(&Digest::ZERO)); SMALLEST_BATCH];
+        claims.push((&key, Digest::ZERO, signature));
+        assert!((0..64).all(|_| verify_together(&claims, &mut rand::rng())[SMALLEST_BATCH] == alone));
+    }
+
     #[test]
     fn a_batch_picks_out_the_one_bad_signature() {
         let key = SecretKey::from_seed(&[1; 32]);
