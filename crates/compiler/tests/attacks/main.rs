@@ -17,7 +17,7 @@ use bulkhead_compiler::{Options, Split};
 use bulkhead_engine::Engine;
 use bulkhead_language::{Diagnostic, Source};
 use bulkhead_primitives::Party;
-use bulkhead_workload::{Arbitrary, Workload, compare};
+use bulkhead_workload::{Arbitrary, Line, Row, Workload, compare};
 use central::Coalition;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use serde_json::{Value as Json, json};
@@ -68,7 +68,7 @@ fn these_show_nothing_but_their_outputs() {
         cases(include_str!("foiled.attacks")).flat_map(|it| [(it, false), (it, true)])
     {
         let (split, engine) = accepted(body, naive);
-        let changes: usize = (0..6).map(|seed| hidden_changes(title, &split, &engine, seed)).sum();
+        let changes: usize = (0..12).map(|seed| hidden_changes(title, &split, &engine, seed)).sum();
         assert!(changes > 0, "{title}: no secret could be changed, so nothing was tested");
     }
 }
@@ -85,30 +85,43 @@ fn hidden_changes(title: &str, split: &Split, engine: &Engine, seed: u64) -> usi
     assert_eq!(compare(&expected, &committee::results(engine, &workload, &mut rng)[0]), [], "{title}");
     let view = committee::view(engine, &workload, &coalition.bidders, &mut rng);
     let (outputs, mut changes) = (outputs_to(&coalition, split, &workload), 0);
-    for place in 0..workload.rows.len() {
-        let mut changed = workload.clone();
-        let row = &mut changed.rows[place];
-        let Some(words) = row.words.as_mut().filter(|_| !coalition.bidders.contains(&row.party)) else {
-            continue;
-        };
-        let column = rng.random_range(..words.len());
-        words[column] ^=
-            rng.random_range(1..=workload.interface.inputs[row.input].shape.columns()[column].scalar.mask());
-        if outputs_to(&coalition, split, &changed) == outputs {
+    let is_secret = |row: &Row| row.words.is_some() && !coalition.bidders.contains(&row.party);
+    let secrets: Vec<_> = (0..workload.rows.len()).filter(|&place| is_secret(&workload.rows[place])).collect();
+    for (&place, &next) in secrets.iter().zip(secrets.iter().cycle().skip(1)) {
+        let changed = if rng.random() { swapped(&workload, place, next) } else { altered(&workload, place, &mut rng) };
+        if outputs_to(&coalition, split, &changed) == outputs && changed.rows != workload.rows {
             (workload, changes) = (changed, changes + 1);
         }
     }
-    assert!(
-        committee::view(engine, &workload, &coalition.bidders, &mut rng) == view,
-        "{title}: seed {seed} leaks"
-    );
+    assert!(committee::view(engine, &workload, &coalition.bidders, &mut rng) == view, "{title}: seed {seed} leaks");
     changes
+}
+
+/// With other bits in one field of one bid.
+fn altered(workload: &Workload, place: usize, rng: &mut StdRng) -> Workload {
+    let mut changed = workload.clone();
+    let columns = workload.interface.inputs[workload.rows[place].input].shape.columns();
+    let column = rng.random_range(..columns.len());
+    if let Some(words) = &mut changed.rows[place].words {
+        words[column] ^= rng.random_range(1..=columns[column].scalar.mask());
+    }
+    changed
+}
+
+/// With two bids for one input in each other's places. That moves a filter's gaps, and keeps their number.
+fn swapped(workload: &Workload, one: usize, other: usize) -> Workload {
+    let (mut changed, rows) = (workload.clone(), &workload.rows);
+    if rows[one].input == rows[other].input {
+        changed.rows[one].words.clone_from(&rows[other].words);
+        changed.rows[other].words.clone_from(&rows[one].words);
+    }
+    changed
 }
 
 fn outputs_to(coalition: &Coalition, split: &Split, workload: &Workload) -> Vec<Json> {
     let names: Vec<_> = coalition.bidders.iter().map(|&party| workload.interface.party_name(party)).collect();
     let lines = central::run(split.central(), workload, coalition).lines;
-    let own = |line: &bulkhead_workload::Line| {
+    let own = |line: &Line| {
         let private: Vec<_> = names.iter().map(|name| line.private()?.get(name)).collect();
         json!([line.guilty(), line.public(), private])
     };
