@@ -18,7 +18,7 @@ checked on the real engine:
 One run of 2,000 programs passed the first. It reached every operation, with 258 programs using commitments, 933
 local code and 1,871 shares, 563 recipients that compute, 2,170 later stages and 1,564 aborts. One of 1,500 passed
 the second, with 4,676 changes of secrets that left the view alone and 1,512 that changed a release and the view.
-The ordinary test run tries 100 of each.
+The ordinary test run tries 150 of each; see [93](93-a-second-look-at-random-programs.md).
 
 The second property failed twice at first, and both times we traced it to the oracle. It counted a commitment's
 hash as a view of the bid. And it forgot that a public input is public even in an auction that aborted earlier.

@@ -75,5 +75,5 @@ for one batch at a time and the made-up workload, which alone peaks at 161 MB.
 
 - Lists that have been reduced to one row still ride along to the top of the tree. By a count on paper, retiring
   them would save a fifth of the moves, or some 5% of the engine's time.
-- A `Map` over one list inside a `Map` over another is quadratic, in memory too. A batch that needs more than 2^28
-  rows at once fails, at every operator alike. It is not split and tried again.
+- A `Map` over one list inside a `Map` over another is quadratic, in memory too. A batch that needed more than 2^28
+  rows at once failed, at every operator alike, until [92](92-when-a-bidder-sets-the-size.md).

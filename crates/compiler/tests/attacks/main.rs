@@ -86,14 +86,19 @@ fn hidden_changes(title: &str, split: &Split, engine: &Engine, seed: u64) -> usi
     let view = committee::view(engine, &workload, &coalition.bidders, &mut rng);
     let (outputs, mut changes) = (outputs_to(&coalition, split, &workload), 0);
     let is_secret = |row: &Row| row.words.is_some() && !coalition.bidders.contains(&row.party);
-    let secrets: Vec<_> = (0..workload.rows.len()).filter(|&place| is_secret(&workload.rows[place])).collect();
+    let secrets: Vec<_> =
+        (0..workload.rows.len()).filter(|&place| is_secret(&workload.rows[place])).collect();
     for (&place, &next) in secrets.iter().zip(secrets.iter().cycle().skip(1)) {
-        let changed = if rng.random() { swapped(&workload, place, next) } else { altered(&workload, place, &mut rng) };
+        let changed =
+            if rng.random() { swapped(&workload, place, next) } else { altered(&workload, place, &mut rng) };
         if outputs_to(&coalition, split, &changed) == outputs && changed.rows != workload.rows {
             (workload, changes) = (changed, changes + 1);
         }
     }
-    assert!(committee::view(engine, &workload, &coalition.bidders, &mut rng) == view, "{title}: seed {seed} leaks");
+    assert!(
+        committee::view(engine, &workload, &coalition.bidders, &mut rng) == view,
+        "{title}: seed {seed} leaks"
+    );
     changes
 }
 
