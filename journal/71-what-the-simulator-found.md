@@ -31,7 +31,7 @@ Passing seeds say little until the checks have been seen to fail. So we planted 
 
 | planted | seeds that caught it |
 | --- | --- |
-| receipts go on after the seal | 88 of 100 |
+| receipts go on after the seal | 87 of 100 |
 | a shard is cleared before the other shards are fixed | 59 of 100 |
 | a receipt without a sync | 30 of 100 |
 | an opening on four vectors | 4 of 100 |
@@ -52,3 +52,7 @@ either; as far as we can tell, such a worker does not report itself ready before
 Keeping failed seeds is worth less than we thought. By the time that the handover was written, other changes had shifted the
 schedules, and seeds 2228 and 3078 passed without using it. Hence `tests/coming_back.rs`, whose two tests fail when the code that they
 guard is taken out.
+
+## Since
+After the last of these fixes, seeds 4,000 to 6,299 passed, and 4,000 to 4,011 with all 640 bidders. Then, with resets as above and
+with more cheaters in the draw, so did 101,000 to 102,999: 26 hours of virtual time in 565 s on eight threads of a busy machine.
