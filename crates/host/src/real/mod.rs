@@ -90,8 +90,11 @@ impl Runtime {
 impl Drop for Runtime {
     fn drop(&mut self) {
         self.scheduler.heavy.stop();
-        if let Some(light) = self.light.take() {
-            light.shutdown_timeout(Duration::from_secs(1));
+        match self.light.take() {
+            // A task held the last reference, and cannot wait for its own thread to end.
+            Some(light) if runtime::Handle::try_current().is_ok() => light.shutdown_background(),
+            Some(light) => light.shutdown_timeout(Duration::from_secs(1)),
+            None => {}
         }
     }
 }
