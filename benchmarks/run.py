@@ -5,6 +5,7 @@ Each run appends one line to the results file, and the table and the chart show 
 """
 import argparse
 import json
+import os
 import random
 import resource
 import statistics
@@ -13,6 +14,7 @@ import sys
 import tempfile
 import time
 from collections import defaultdict
+from datetime import datetime
 from pathlib import Path
 
 import chart
@@ -47,7 +49,8 @@ CASES = {
     "60ms-naive": ("lane", "", f"--naive {FAR}"),
     "clear": ("lane", "", None),
 }
-FIGURES = ["result_ms", "receipt_ms", "cpu_s", "sent_mb", "rss_mb", "unsaved"]
+STEPS = ["agreed", "computed", "published"]
+FIGURES = ["result_ms", *(f"{step}_ms" for step in STEPS), "receipt_ms", "cpu_s", "sent_mb", "rss_mb", "unsaved"]
 
 
 def python(script, *arguments):
@@ -65,17 +68,29 @@ def measure(case, checkout, seed, scratch):
         return in_the_clear(binaries / "bulkhead", program, workload, scratch / "clear.jsonl")
 
     command = [binaries / "bulkhead-lab", "run", program, workload, "--out", out, *options.split()]
-    subprocess.run(command, check=True, stdout=subprocess.DEVNULL, stderr=(scratch / "log").open("w"))
+    logging = os.environ | {"BULKHEAD_LOG": "info,bulkhead_worker::shard=debug"}
+    subprocess.run(command, check=True, env=logging, stdout=subprocess.DEVNULL, stderr=(scratch / "log").open("w"))
     python(oracle, out / "agreed", out / "results.jsonl")
     report = json.loads((out / "report.json").read_text())
     return {
         "result_ms": round(report["close_to_result_ms"]["p99"]),
+        **steps(out),
         "receipt_ms": round(report["receipt_ms"]["p99"], 1),
         "cpu_s": round(report["operator_cpu_s"], 1),
         "sent_mb": round(report["operator_sent_bytes"] / 1e6),
         "rss_mb": round(report["operator_peak_rss_bytes"] / 1e6),
         "unsaved": report["bids_sent"] - report["bids_saved"],
     }
+
+
+def steps(out):
+    """How long after the first round's close the first worker took each step."""
+    with (out / "history.jsonl").open() as history:
+        close_s = json.loads(next(line for line in history if '"event":"closes"' in line))["close_us"] / 1e6
+    lines = sorted(line for log in out.glob("disks/*/worker-*.log") for line in log.read_text().splitlines())
+    firsts = {step: next((line for line in lines if f": {step} shard=" in line), None) for step in STEPS}
+    times = {step: datetime.fromisoformat(f"{line[:26]}+00:00").timestamp() for step, line in firsts.items() if line}
+    return {f"{step}_ms": round(1000 * (time_s - close_s)) for step, time_s in times.items()}
 
 
 def in_the_clear(bulkhead, program, workload, results):
