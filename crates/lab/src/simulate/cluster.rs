@@ -127,7 +127,7 @@ impl Cluster {
             Some(cheats) => cheats.iter().map(|cheat| cheat.meddler()).collect(),
             None => vec![self.wiretap.on(Node { operator, worker })],
         };
-        meddlers.extend(self.scenario.listener.as_ref().map(|listener| listener()));
+        meddlers.extend(self.scenario.meddlers.iter().map(|make| make()));
         interceptor.set_meddlers(meddlers);
         let (control, listen) = (address(operator, None), address(operator, worker));
         if worker.is_some() {

@@ -39,8 +39,8 @@ pub struct Scenario {
     pub rogues: BTreeMap<(DeploymentId, Party), Trick>,
     /// Whether bidders send just the workload's versions, halfway through each window, and never race the close.
     pub punctual: bool,
-    /// Makes one more meddler for every process, for a test that wants to listen.
-    pub listener: Option<Box<dyn Fn() -> Box<dyn Meddler>>>,
+    /// Each makes one more meddler for every process, for a test that wants to listen or to interfere.
+    pub meddlers: Vec<Box<dyn Fn() -> Box<dyn Meddler>>>,
     /// An operator whose processes may end with an error, since a test damages their disks.
     pub may_stop: Option<OperatorId>,
     pub weather: Weather,
@@ -82,7 +82,7 @@ impl Scenario {
             troubled_founding: random.random_bool(0.25),
             rogues: BTreeMap::new(),
             punctual: false,
-            listener: None,
+            meddlers: Vec::new(),
             may_stop: None,
         };
         if seed >= Trick::FIRST_SEED && random.random() {

@@ -28,7 +28,7 @@ impl Scenario {
             cheats: Default::default(),
             rogues: Default::default(),
             punctual: true,
-            listener: None,
+            meddlers: Vec::new(),
             may_stop: None,
             weather: Weather::CALM,
             flush_time_max: Duration::from_millis(1),

@@ -122,7 +122,7 @@ fn garbled_frames_harm_nobody() {
         let cheaters: Vec<_> = (0..faults).map(|nth| OperatorId(((seed + nth) % size) as u8)).collect();
         let shares = [(1.0, 0.0), (0.3, 0.02), (0.1, 0.5)][seed as usize % 3];
         scenario.cheats = cheaters.iter().map(|&cheater| (cheater, Vec::new())).collect();
-        scenario.listener = Some(Box::new(move || Box::new(Garbler { cheaters: cheaters.clone(), shares })));
+        scenario.meddlers.push(Box::new(move || Box::new(Garbler { cheaters: cheaters.clone(), shares })));
         let garbled = survive(seed, scenario, async |_| ()).took("garbled");
         println!("{garbled} frames");
         assert!(garbled > 100);

@@ -7,9 +7,13 @@
 
 use crate::recording::Recording;
 use bulkhead_harness::local::Node;
-use bulkhead_lab::simulate::{Cluster, Member, Scenario};
+use bulkhead_joint::wire::Message as Joint;
+use bulkhead_lab::{
+    intercept::{Insider, Line, Meddler, Message, Peer},
+    simulate::{Cluster, Member, Scenario},
+};
 use bulkhead_language::interface::Interface;
-use bulkhead_primitives::{OperatorId, Outcome, Party};
+use bulkhead_primitives::{OperatorId, Outcome, Party, Shard};
 use bulkhead_workload::{Listing, Row, Workload};
 use std::{collections::BTreeSet, time::Duration};
 
@@ -73,6 +77,23 @@ pub async fn restart_workers(cluster: &Cluster) {
     }
 }
 
+/// Loses the first copy of each peer's second vector in every window, so that it has to be asked for again.
+#[derive(Default)]
+struct Loser(BTreeSet<(Shard, Peer)>);
+
+impl Meddler for Loser {
+    fn incoming(&mut self, _: &mut Insider, line: &Line, message: Message) -> Vec<Message> {
+        match &message {
+            Message::Joint(shard, Joint::Vector { name, .. })
+                if name.index == 1 && self.0.insert((*shard, line.peer.clone())) =>
+            {
+                Vec::new()
+            }
+            _ => vec![message],
+        }
+    }
+}
+
 /// Everything that became known under a mask, in pieces.
 fn masked(recording: &Recording) -> Vec<[u8; PIECE_BYTES]> {
     let mut strings = Vec::new();
@@ -101,6 +122,7 @@ fn the_same_bids_never_look_alike_across_crashes_retries_rounds_epochs_and_deplo
         let deploy = |scenario: Scenario| scenario.deploying(SOURCE, |it| workload(it, [7, 7])).unwrap();
         let mut scenario = deploy(deploy(Scenario::calm()));
         (scenario.weather.loss, scenario.policy.epoch_s) = (0.002, 6);
+        scenario.meddlers.push(Box::new(|| Box::new(Loser::default())));
         Recording::of(0, scenario, restart_workers)
     };
     let recording = record();

@@ -63,7 +63,7 @@ impl Recording {
     pub fn of(seed: u64, mut scenario: Scenario, script: impl AsyncFnOnce(&Cluster)) -> Self {
         let (frames, exchanges) = (Arc::<Mutex<_>>::default(), scenario.exchanges.clone());
         let shared = frames.clone();
-        scenario.listener = Some(Box::new(move || Box::new(Listener(shared.clone()))));
+        scenario.meddlers.push(Box::new(move || Box::new(Listener(shared.clone()))));
         let staged = stage(seed, scenario, script).unwrap();
         Self { staged, exchanges, frames: std::mem::take(&mut frames.lock()) }
     }
