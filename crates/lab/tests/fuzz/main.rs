@@ -5,6 +5,7 @@
 
 mod disk;
 mod garble;
+mod sheets;
 mod wire;
 
 use bulkhead_lab::simulate::{Cluster, Scenario, Size, Staged, stage};
@@ -25,10 +26,15 @@ fn scenario(seed: u64) -> Scenario {
     Scenario { committee, workers, policy, exchanges, punctual: false, ..Scenario::calm() }
 }
 
-fn survive(seed: u64, scenario: Scenario, script: impl AsyncFnOnce(&Cluster)) -> Staged {
+fn within_memory<T>(seed: u64, run: impl FnOnce() -> T) -> T {
     println!("seed {seed}");
     let mut outcome = None;
-    let memory = allocation_counter::measure(|| outcome = Some(stage(seed, scenario, script)));
+    let memory = allocation_counter::measure(|| outcome = Some(run()));
     assert!(memory.bytes_max < MEMORY_MAX, "seed {seed} took {} MiB", memory.bytes_max >> 20);
-    outcome.expect("it has run").unwrap_or_else(|error| panic!("seed {seed} failed: {error:#}"))
+    outcome.expect("it has run")
+}
+
+fn survive(seed: u64, scenario: Scenario, script: impl AsyncFnOnce(&Cluster)) -> Staged {
+    let outcome = within_memory(seed, || stage(seed, scenario, script));
+    outcome.unwrap_or_else(|error| panic!("seed {seed} failed: {error:#}"))
 }

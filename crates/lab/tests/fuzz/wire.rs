@@ -18,11 +18,13 @@ struct Garbler {
     cheaters: Vec<OperatorId>,
     /// Of frames that get a garbled copy, and of copies that are mere damaged bytes. Those often end a link.
     shares: (f64, f64),
+    /// Whether what an operator's own processes say to each other is garbled too.
+    at_home: bool,
 }
 
 impl Meddler for Garbler {
     fn outgoing(&mut self, insider: &mut Insider, line: &Line, message: Message) -> Vec<Message> {
-        self.meddle(insider, message, line.peer != Peer::Own)
+        self.meddle(insider, message, self.at_home || line.peer != Peer::Own)
     }
 
     /// A cheater's node also hears garbled bidders and administrators. It may misbehave for it, but not panic.
@@ -72,7 +74,8 @@ fn garble(insider: &mut Insider, message: &Message) -> Option<Message> {
             Message::Joint(shard, copy)
         }
         Message::Other(frame) => Message::Other(damaged(frame, random)),
-        Message::Feed(..) | Message::Report(_) => return None,
+        Message::Feed(sequence, feed) => Message::Feed(*sequence, garbled(feed, random)?),
+        Message::Report(report) => Message::Report(garbled(report, random)?),
     };
     sign_again(insider, &mut copy);
     Some(copy)
@@ -114,17 +117,27 @@ fn sign<T: Statement + Clone>(insider: &Insider, signed: &mut Signed<T>) {
     }
 }
 
+fn garble_frames(seed: u64, at_home: bool) {
+    let mut scenario = scenario(seed);
+    let (size, faults) = (scenario.committee.size() as u64, scenario.committee.faults() as u64);
+    let count = if at_home { 1 } else { faults };
+    let cheaters: Vec<_> = (0..count).map(|nth| OperatorId(((seed + nth) % size) as u8)).collect();
+    let shares = [(1.0, 0.0), (0.3, 0.02), (0.1, 0.5)][seed as usize % 3];
+    scenario.cheats = cheaters.iter().map(|&cheater| (cheater, Vec::new())).collect();
+    scenario.may_stop = at_home.then_some(cheaters[0]);
+    let garbler = move || Garbler { cheaters: cheaters.clone(), shares, at_home };
+    scenario.meddlers.push(Box::new(move || Box::new(garbler())));
+    let garbled = survive(seed, scenario, async |_| ()).took("garbled");
+    println!("{garbled} frames");
+    assert!(garbled > if at_home { 0 } else { 100 });
+}
+
 #[test]
 fn garbled_frames_harm_nobody() {
-    for seed in seeds(0..6) {
-        let mut scenario = scenario(seed);
-        let (size, faults) = (scenario.committee.size() as u64, scenario.committee.faults() as u64);
-        let cheaters: Vec<_> = (0..faults).map(|nth| OperatorId(((seed + nth) % size) as u8)).collect();
-        let shares = [(1.0, 0.0), (0.3, 0.02), (0.1, 0.5)][seed as usize % 3];
-        scenario.cheats = cheaters.iter().map(|&cheater| (cheater, Vec::new())).collect();
-        scenario.meddlers.push(Box::new(move || Box::new(Garbler { cheaters: cheaters.clone(), shares })));
-        let garbled = survive(seed, scenario, async |_| ()).took("garbled");
-        println!("{garbled} frames");
-        assert!(garbled > 100);
-    }
+    seeds(0..6).into_iter().for_each(|seed| garble_frames(seed, false));
+}
+
+#[test]
+fn garbled_frames_within_an_operator_may_stop_it_and_harm_nobody_else() {
+    seeds(0..6).into_iter().for_each(|seed| garble_frames(seed, true));
 }
