@@ -16,7 +16,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
-from plant import plant
+from plant import flood, plant
 
 CHECKS = Path(__file__).resolve().parent
 ROOT = CHECKS.parent
@@ -40,6 +40,8 @@ class Schedule:
     many_faulty: bool = False
     # The faults overlap, and while they all hold there is no quorum.
     outage: bool = False
+    bids: int = 200
+    flooded: bool = False
 
     def parsed(self):
         """Each fault as (kind, operator, start, end), with times in seconds from the first close or None."""
@@ -74,6 +76,8 @@ SCHEDULES = [
     # Its rush lasts 3 s, so most of that is held to `timely`.
     Schedule("long-rush", "lane", 1, "kill:leader@-2.5 wipe:1@-1.8+1", window_s=60),
     Schedule("full-speed", "tender", 2, "omit:1 wipe:2@0.1+1", window_s=None),
+    Schedule("burst", "lane", 1, "lie:4 wipe:2@0.2+1", window_s=None, bids=1_000),
+    Schedule("flooded", "market", 1, "omit:3 kill:5@0.5+2", window_s=None, flooded=True),
     Schedule("three-cut-off", "lane", 2, each("isolate", (0, 3, 5), "@-2+7"), many_faulty=True, outage=True),
     Schedule("three-paused", "tender", 2, each("pause", (1, 2, 6), "@-0.4+5"), many_faulty=True, outage=True),
     Schedule("all-killed-in-the-rush", "lane", 2, each("kill", range(7), "@-0.4+3"), many_faulty=True, outage=True),
@@ -95,10 +99,13 @@ def call(command, log):
 
 def write_workload(schedule, folder, small):
     seed = sum(schedule.name.encode())
-    options = f"--rule {schedule.rule} --rounds {schedule.rounds} --equivocate 0.0005 --seed {seed} {SMALL * small}"
+    options = f"--rule {schedule.rule} --rounds {schedule.rounds} --equivocate 0.0005 --seed {seed} "
+    options += SMALL if small else f"--bids {schedule.bids}"
     subprocess.run([sys.executable, ROOT / "acceptance/generate.py", folder, *options.split()], check=True)
     moments = [moment for _, _, *times in schedule.parsed() for moment in times if moment is not None]
     plant(folder, schedule.window_s or WINDOW_S, moments, seed)
+    if schedule.flooded:
+        flood(folder, seed)
 
 
 def conditions(schedule, struck_us, out):

@@ -11,6 +11,8 @@ import argparse
 import csv
 import gc
 import json
+import os
+import subprocess
 import sys
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
@@ -82,6 +84,8 @@ class Run:
 
     def __init__(self, folder, conditions):
         self.folder, self.conditions = folder, conditions
+        # The oracle is a quarter of the work, so it runs meanwhile.
+        self.oracle = subprocess.Popen([sys.executable, oracle.__file__, folder / "agreed"], stdout=subprocess.PIPE)
         self.events = defaultdict(list)
         for event in read_lines(folder / "history.jsonl"):
             self.events[event["event"]].append(event)
@@ -141,7 +145,10 @@ class Run:
     @cached_property
     def expected(self):
         """The oracle's results for agreed/, which the rule `agreed_is_saved` ties to the history."""
-        return {place(line): line for line in oracle.results(self.folder / "agreed")}
+        lines = self.oracle.communicate()[0].splitlines()
+        if self.oracle.returncode:
+            sys.exit("the oracle failed")
+        return {place(line): line for line in map(json.loads, lines)}
 
     @cached_property
     def equivocators(self):
@@ -455,9 +462,9 @@ def main():
         print(f"BROKEN {name}, {len(sentences)} times. {RULES[name].__doc__}")
         for sentence in sentences[:3]:
             print(f"    {sentence[:300]}")
-    print(f"{len(RULES) - len(found)} of {len(RULES)} rules hold: {summary(run)}")
-    return 0 if not found else 3 if found.keys() == {"timely"} else 1
+    print(f"{len(RULES) - len(found)} of {len(RULES)} rules hold: {summary(run)}", flush=True)
+    os._exit(0 if not found else 3 if found.keys() == {"timely"} else 1)  # Freeing them one by one takes seconds.
 
 
 if __name__ == "__main__":
-    sys.exit(main())
+    main()

@@ -59,6 +59,19 @@ def plant(folder, window_s, moments_s=(), seed=0):
     return deciding
 
 
+def flood(folder, seed=0):
+    """Fills every slot of every party in auction 1 of a `market`, which has no plant."""
+    rng = random.Random(seed)
+    roles = json.loads((folder / "workload.json").read_text())["roles"]
+    for name, role in ("asks", "carrier"), ("bids", "shipper"):
+        with open(folder / f"{name}.csv", "a", newline="") as file:
+            csv.writer(file, lineterminator="\n").writerows(
+                [0, 1, f"{role}-{number}", slot, 3, 0, rng.randrange(10**6), rng.randint(1, 12)]
+                for number in range(roles[role])
+                for slot in range(SLOT + 1)
+            )
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("workload", type=Path, help="changed in place")
