@@ -1,6 +1,7 @@
 //! Reading bids from JSON and CSV, and finding every row that is wrong before any is signed.
 
 use crate::problem::{Complaint, Problem};
+use axum::http::StatusCode;
 use bulkhead_client::{Listing, Order};
 use bulkhead_language::interface::{Interface, Shape};
 use bulkhead_primitives::Party;
@@ -8,6 +9,10 @@ use serde::{Deserialize, Deserializer};
 use serde_json::{Map, Value};
 use std::collections::BTreeMap;
 use utoipa::ToSchema;
+
+/// Two bytes of a request can become a hundred in memory, so its length alone is no limit.
+const ROWS_MAX: usize = 250_000;
+const VALUES_MAX: usize = 8 * ROWS_MAX;
 
 /// A bid, an amendment or a withdrawal.
 #[derive(Deserialize, ToSchema)]
@@ -32,9 +37,20 @@ fn even_if_null<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Value>, D::
 /// Each row's number, and what could be made of it.
 pub type Rows = Vec<(usize, Result<NewBid, String>)>;
 
+fn at_most(most: usize, count: usize, what: &str) -> Result<(), Problem> {
+    let advice = || format!("a request may hold about {most} {what}; send them in parts");
+    (count <= most).then_some(()).ok_or_else(|| Problem::new(StatusCode::PAYLOAD_TOO_LARGE, advice()))
+}
+
+/// Comes before any parsing.
+pub fn check_size(text: &[u8]) -> Result<(), Problem> {
+    at_most(VALUES_MAX, text.iter().filter(|byte| b",[{".contains(byte)).count(), "values")
+}
+
 pub fn from_json(text: &[u8]) -> Result<Rows, Problem> {
     let items: Vec<Value> = serde_json::from_slice(text)
         .map_err(|error| Problem::invalid(format!("expected a JSON array of bids: {error}")))?;
+    at_most(ROWS_MAX, items.len(), "bids")?;
     let read = |item| serde_json::from_value(item).map_err(|error| error.to_string());
     Ok(items.into_iter().map(read).enumerate().collect())
 }
@@ -70,7 +86,8 @@ pub fn from_csv(text: &[u8], shape: &Shape) -> Result<Rows, Problem> {
             value,
         })
     };
-    let rows = reader.byte_records().map(|record| {
+    let rows = reader.byte_records().zip(1..).map(|(record, count)| {
+        at_most(ROWS_MAX, count, "bids")?;
         let record = record.map_err(|error| Problem::invalid(error.to_string()))?;
         Ok((record.position().map_or(0, |position| line_of(position, text)), read(&record)))
     });

@@ -194,6 +194,7 @@ async fn send_bids(
     headers: HeaderMap,
     body: Bytes,
 ) -> Result<Response, Problem> {
+    orders::check_size(&body)?;
     let is_csv =
         headers.get(header::CONTENT_TYPE).is_some_and(|kind| kind.as_bytes().starts_with(b"text/csv"));
     let read = |shape: &Shape| if is_csv { orders::from_csv(&body, shape) } else { orders::from_json(&body) };
@@ -210,6 +211,7 @@ async fn put_bid(
     Query(wait): Query<Wait>,
     body: Bytes,
 ) -> Result<Response, Problem> {
+    orders::check_size(&body)?;
     let value = serde_json::from_slice(&body).map_err(|error| format!("it is not JSON: {error}"));
     let bid = value.map(|value: Value| NewBid { auction, slot, value: Some(value), withdraw: false });
     send(&seat, target, wait, |_| Ok(vec![(0, bid)])).await

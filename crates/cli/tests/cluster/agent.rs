@@ -21,7 +21,7 @@ use tempfile::TempDir;
 const GUIDE: &str = include_str!("../../../../docs/bidding.md");
 
 /// Starts a command that serves a page, and waits until it does.
-fn serve(command: &mut Command) -> Running {
+pub fn serve(command: &mut Command) -> Running {
     let mut running = Running(command.stdout(Stdio::piped()).spawn().unwrap());
     let mut line = String::new();
     BufReader::new(running.0.stdout.take().unwrap()).read_line(&mut line).unwrap();
@@ -34,18 +34,18 @@ fn close(cluster: &Path, deployment: &str) {
 }
 
 /// The agent of the bidder with this folder.
-struct Agent(PathBuf);
+pub struct Agent(pub PathBuf);
 
 impl Agent {
     fn file(&self, name: &str) -> String {
         fs::read_to_string(self.0.join(name)).unwrap().trim().into()
     }
 
-    fn host(&self) -> String {
+    pub fn host(&self) -> String {
         self.file("agent.url").replace("http://", "")
     }
 
-    fn owner(&self) -> String {
+    pub fn owner(&self) -> String {
         format!("Host: {}\r\n{}", self.host(), self.file("agent.header"))
     }
 
@@ -64,7 +64,7 @@ impl Agent {
         (head[9..12].parse().unwrap(), serde_json::from_str(body).unwrap_or_default())
     }
 
-    fn ask(&self, request: &str, body: &str) -> (u16, Json) {
+    pub fn ask(&self, request: &str, body: &str) -> (u16, Json) {
         self.ask_with(request, &self.owner(), body)
     }
 

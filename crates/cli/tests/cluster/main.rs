@@ -3,6 +3,7 @@
 
 mod agent;
 mod audit;
+mod bad_requests;
 mod documents;
 mod lasting;
 mod processes;
