@@ -83,9 +83,15 @@ impl Machine {
 
     /// Cuts the power. Tasks vanish, unsynced writes are lost or torn, and peers may be slow to notice.
     pub fn crash(&self) {
-        let Some(process) = self.0.process.lock().take() else { return };
-        self.0.executor.kill(&process);
-        self.0.drive.lose_power();
+        if self.kill() {
+            self.0.drive.lose_power();
+        }
+    }
+
+    /// Ends the process and leaves the disk alone. Says whether there was one.
+    pub fn kill(&self) -> bool {
+        let process = self.0.process.lock().take();
+        process.inspect(|process| self.0.executor.kill(process)).is_some()
     }
 
     /// Runs none of the process's tasks until [`Self::resume`]. Its clock goes on.

@@ -20,6 +20,7 @@ mod wiretap;
 
 pub use cluster::{Cluster, Member};
 pub use exchange::Exchange;
+pub use faults::Fault;
 pub use scenario::{Scenario, Size};
 pub use staged::{Staged, stage};
 
