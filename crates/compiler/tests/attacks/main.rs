@@ -89,10 +89,12 @@ fn hidden_changes(title: &str, split: &Split, engine: &Engine, seed: u64) -> usi
     let secrets: Vec<_> =
         (0..workload.rows.len()).filter(|&place| is_secret(&workload.rows[place])).collect();
     for (&place, &next) in secrets.iter().zip(secrets.iter().cycle().skip(1)) {
+        let is_swap = rng.random();
         let changed =
-            if rng.random() { swapped(&workload, place, next) } else { altered(&workload, place, &mut rng) };
-        if outputs_to(&coalition, split, &changed) == outputs && changed.rows != workload.rows {
-            (workload, changes) = (changed, changes + 1);
+            if is_swap { swapped(&workload, place, next) } else { altered(&workload, place, &mut rng) };
+        if outputs_to(&coalition, split, &changed) == outputs {
+            // Swaps do not count: alone, they would hide the leak of a sum.
+            (workload, changes) = (changed, changes + usize::from(!is_swap));
         }
     }
     assert!(

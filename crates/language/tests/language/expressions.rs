@@ -139,6 +139,7 @@ fn a_range_that_may_be_too_long_is_refused() {
     let bounds = [
         "n as u64 << 40",
         "n as u32 * 17",
+        "min(n as u32 * 17, 4097)",
         "max(n as u32 * 17, 5)",
         "min(n as u32 * 17, 5) - 6",
         "(n as i8) as u32",
