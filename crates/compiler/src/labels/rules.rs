@@ -131,7 +131,9 @@ impl Rules<'_> {
         self.well_formed(label, None);
         if let Some(clause) = &label.read {
             let readers = self.labels.clause(self.program, clause, Half::Read);
-            self.no_leak(value, &readers, "this label lets them read it");
+            if let Some(failure) = self.unreadable(value, &readers) {
+                self.refuse_leak(failure, &readers, "this label lets them read it");
+            }
             if !self.labels.least.corrupters.implies(&readers) {
                 self.too_strong(clause);
             }
@@ -244,11 +246,31 @@ impl Rules<'_> {
             (None, None) => self.labels.least.corrupters.clone(),
         };
         for &value in values {
-            self.no_leak(value, &audience, &format!("output `{name}` hands it over"));
+            let Some(mut failure) = self.unreadable(value, &audience) else { continue };
+            // The audience is one recipient under all of its aliases. The author knows it by one name.
+            let recipient = self.as_written(to);
+            failure.culprit = Words::new(self.program, self.labels).who(self.labels, &recipient, "or");
+            let recipients = self.recipients(output);
+            self.refuse_leak(failure, &recipients, &format!("output `{name}` hands it over"));
         }
         for &value in values.iter().chain(&to).chain(&when) {
             self.no_corruption(value, &corrupters, &format!("whoever gets `{name}` relies on it"));
         }
+    }
+
+    /// All who get an output. It has a statement for each party that the source names.
+    fn recipients(&mut self, wanted: usize) -> Formula {
+        let mut all = Formula::no_one();
+        self.program.visit(|statement| match statement.op {
+            Op::Output { output, to, .. } if output == wanted => all = all.or(&self.as_written(to)),
+            _ => {}
+        });
+        all
+    }
+
+    fn as_written(&mut self, recipient: Option<Var>) -> Formula {
+        let parties = &mut self.labels.parties;
+        recipient.map_or_else(Formula::anyone, |to| Formula::party(parties.principal(parties.name(to), None)))
     }
 
     fn output_trust(&mut self, clause: &Clause) -> Formula {
@@ -349,8 +371,7 @@ impl Rules<'_> {
         );
     }
 
-    fn no_leak(&mut self, value: Var, audience: &Formula, here: &str) {
-        let Some(Failure { chain, source, culprit }) = self.unreadable(value, audience) else { return };
+    fn refuse_leak(&mut self, Failure { chain, source, culprit }: Failure, audience: &Formula, here: &str) {
         let (code, message) = match chain.is_implicit(self.program) {
             true => ("implicit-flow", format!("{culprit} would learn of {source}")),
             false => ("leak", format!("{culprit} would learn {source}")),

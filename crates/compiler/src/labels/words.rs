@@ -59,7 +59,7 @@ impl<'a> Words<'a> {
         or_else(distinct(terms).join(" | "), "nobody")
     }
 
-    pub fn trust_clause(&self, labels: &Labels, corrupters: &Formula) -> String {
+    fn trust_clause(&self, labels: &Labels, corrupters: &Formula) -> String {
         if corrupters.is_anyone() {
             return "nobody".into();
         }
