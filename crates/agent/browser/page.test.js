@@ -169,6 +169,26 @@ test("it says when the cluster or the agent is out of reach, and carries on", as
   await see("#trouble", "The agent on this machine does not answer.");
 });
 
+test("whoever takes the port of an agent that has gone is sent no bid", async (context) => {
+  const { page, see, bid, address, demo } = await visit(context, "--auctions", "1");
+  await bid(0, { linehaul: 100, fuel: 1, transit: 1 });
+  await see(".held", "saved");
+  const status = await page.evaluate(async () => JSON.stringify(await (await import("/api.js")).call("status")));
+  demo.kill("SIGINT");
+  await once(demo, "exit");
+  const methods = new Set();
+  const squatter = createServer((request, response) => {
+    methods.add(request.method);
+    response.setHeader("Countersign", request.headers.authorization.replace("Bearer ", "")).end(status);
+  });
+  await once(squatter.listen(new URL(address).port, "127.0.0.1"), "listening");
+  context.after(() => squatter.close());
+  await see("#trouble", "This page is not signed in.");
+  await bid(null, { linehaul: 200, fuel: 1, transit: 1 });
+  await see("#panel .outcome", "Nothing was sent");
+  assert.deepEqual([...methods], ["GET"]);
+});
+
 test("another page can neither use the agent nor frame it, even with the token", async (context) => {
   const { page: own, browser, address } = await visit(context, "--auctions", "1");
   const { origin, hash } = new URL(address);

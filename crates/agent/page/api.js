@@ -9,6 +9,14 @@ function token() {
   return sessionStorage.getItem("token") ?? "";
 }
 
+// For each token, what the agent first answered it with. Whoever takes the agent's port afterwards cannot know it.
+const countersigns = new Map();
+
+function isGenuine(token, countersign) {
+  if (!countersigns.get(token)) countersigns.set(token, countersign);
+  return countersign !== null && countersign === countersigns.get(token);
+}
+
 // A number here has 53 bits, and a program's may have 64. Where the browser cannot give the digits, the
 // value is marked as inexact, which also keeps it from being sent back.
 function keepDigits(_key, value, context) {
@@ -29,7 +37,9 @@ export function stringify(value) {
 
 // Throws the agent's problem with its `status`, which is 0 if the agent did not answer.
 export async function call(path, { method, body, type = "application/json", patienceMs = 90_000 } = {}) {
-  const headers = { Authorization: `Bearer ${token()}`, "Content-Type": type };
+  if (method) await checkAgent();
+  const shown = token();
+  const headers = { Authorization: `Bearer ${shown}`, "Content-Type": type };
   let response, answer;
   try {
     response = await fetch(`/v1/${path}`, { method, body, headers, signal: AbortSignal.timeout(patienceMs) });
@@ -38,5 +48,13 @@ export async function call(path, { method, body, type = "application/json", pati
     throw { status: 0, error: "the agent did not answer, so it is not known whether anything was sent" };
   }
   if (!response.ok) throw { status: response.status, ...answer };
+  if (!isGenuine(shown, response.headers.get("countersign"))) throw { status: 401, error: "that is not your agent" };
   return answer;
+}
+
+// No bid goes to a port where the agent has not just been heard.
+async function checkAgent() {
+  await call("status").catch(({ status }) => {
+    throw { status, error: "nothing was sent, because the agent that opened this page does not answer" };
+  });
 }

@@ -1,10 +1,13 @@
-//! Who may use the agent.
+//! Who may use the agent's port.
 //!
 //! - Other machines cannot connect: it listens on the loopback interface only.
 //! - Other users of this machine can connect, but lack the token. It is new at each start, so one that was sent
 //!   to whoever held the port in between is worth nothing.
 //! - Other web pages lack it too. It is never in a cookie, which a browser would send to every port of this
 //!   host. They are refused besides by `Origin`, and by `Host` if they have pointed a name of theirs here.
+//!
+//! Once the agent has gone, another user may take its port. So each answer to the token carries a *countersign*,
+//! which no request ever does, and the page sends a bid only where it has just heard that.
 
 use crate::problem::Problem;
 use axum::{
@@ -29,11 +32,13 @@ const ON_EVERY_RESPONSE: [(HeaderName, &str); 4] = [
 pub struct Guard {
     port: u16,
     token: String,
+    countersign: HeaderValue,
 }
 
 impl Guard {
     pub fn new(port: u16) -> Self {
-        Self { port, token: hex::encode(rand::random::<[u8; 16]>()) }
+        let secret = || hex::encode(rand::random::<[u8; 16]>());
+        Self { port, token: secret(), countersign: secret().try_into().expect("hex digits fit in a header") }
     }
 
     pub fn url(&self) -> String {
@@ -75,7 +80,7 @@ pub async fn refuse_strangers(State(guard): State<Arc<Guard>>, request: Request,
 /// For every request but those for the page and the API's description, which are the same for everyone.
 pub async fn demand_token(State(guard): State<Arc<Guard>>, request: Request, next: Next) -> Response {
     if guard.has_token(request.headers()) {
-        return next.run(request).await;
+        return ([("countersign", guard.countersign.clone())], next.run(request).await).into_response();
     }
     let advice = "send the header in the bidder's agent.header; it is new each time the agent starts";
     ([(header::WWW_AUTHENTICATE, "Bearer")], Problem::new(StatusCode::UNAUTHORIZED, advice)).into_response()

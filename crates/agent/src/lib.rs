@@ -25,21 +25,26 @@ use bulkhead_host::Host;
 use guard::Guard;
 use std::{
     convert::Infallible,
+    fs, io,
     net::Ipv4Addr,
+    os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
     sync::Arc,
 };
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, UnixListener};
 
 /// In the bidder's folder while the agent runs: where it listens.
 const URL_FILE: &str = "agent.url";
 /// Likewise: the whole header that carries the token, for `curl -H @FILE`. Any user can read a command line.
 const HEADER_FILE: &str = "agent.header";
+/// Likewise: a socket with the same API. Unlike a port, no other user can take it over when the agent has gone.
+const SOCKET_FILE: &str = "agent.sock";
 
 pub struct Agent {
     seat: Arc<Seat>,
     config: Config,
     listener: TcpListener,
+    socket: Option<UnixListener>,
     guard: Arc<Guard>,
     notice: Notice,
 }
@@ -58,10 +63,15 @@ impl Agent {
         for (name, line) in [(HEADER_FILE, header), (URL_FILE, guard.url())] {
             archive::write_privately(home.join(name), (line + "\n").into()).await?;
         }
+        // A socket's path has about 100 bytes at most, and some file systems have no sockets.
+        let socket = listen_privately(home)
+            .inspect_err(|error| tracing::warn!(%error, "cannot make {SOCKET_FILE}"))
+            .ok();
         Ok(Self {
             seat: Arc::new(Seat::new(host, &config)),
             config,
             listener,
+            socket,
             guard: Arc::new(guard),
             notice,
         })
@@ -80,7 +90,12 @@ impl Agent {
 
     /// Ends only if it cannot go on: the disk has failed, or the operators have certified two histories.
     pub async fn run(self, focus: Focus) -> Result<Infallible> {
-        let serving = axum::serve(self.listener, routes::all(self.seat.clone(), self.guard));
+        let on_port = axum::serve(self.listener, routes::for_port(self.seat.clone(), self.guard));
+        let on_socket = async {
+            let Some(socket) = self.socket else { return std::future::pending().await };
+            axum::serve(socket, routes::for_socket(self.seat.clone())).await
+        };
+        let serving = futures::future::try_join(on_port.into_future(), on_socket);
         tokio::select! {
             biased;
             outcome = self.seat.attend(self.config, &self.notice.0, focus) => outcome,
@@ -89,10 +104,22 @@ impl Agent {
     }
 }
 
+/// Nobody but the owner has ever been able to connect to it.
+fn listen_privately(home: &Path) -> io::Result<UnixListener> {
+    let private = |mode| fs::Permissions::from_mode(mode);
+    let hiding_place = tempfile::Builder::new().prefix(".").permissions(private(0o700)).tempdir_in(home)?;
+    // The draft's path is relative if the home's is, which keeps it short.
+    let draft = home.join(hiding_place.path().file_name().unwrap_or_default()).join("s");
+    let socket = UnixListener::bind(&draft)?;
+    fs::set_permissions(&draft, private(0o600))?;
+    fs::rename(&draft, home.join(SOCKET_FILE))?;
+    Ok(socket)
+}
+
 impl Drop for Notice {
     fn drop(&mut self) {
-        for name in [URL_FILE, HEADER_FILE] {
-            std::fs::remove_file(self.0.join(name)).ok();
+        for name in [URL_FILE, HEADER_FILE, SOCKET_FILE] {
+            fs::remove_file(self.0.join(name)).ok();
         }
     }
 }

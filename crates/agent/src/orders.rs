@@ -5,8 +5,9 @@ use axum::http::StatusCode;
 use bulkhead_client::{Listing, Order};
 use bulkhead_language::interface::{Interface, Shape};
 use bulkhead_primitives::Party;
+use bulkhead_workload::table;
 use serde::{Deserialize, Deserializer};
-use serde_json::{Map, Value};
+use serde_json::Value;
 use std::collections::BTreeMap;
 use utoipa::ToSchema;
 
@@ -34,8 +35,7 @@ fn even_if_null<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Value>, D::
     Value::deserialize(from).map(Some)
 }
 
-/// Each row's number, and what could be made of it.
-pub type Rows = Vec<(usize, Result<NewBid, String>)>;
+pub type Rows = table::Rows<NewBid>;
 
 fn at_most(most: usize, count: usize, what: &str) -> Result<(), Problem> {
     let advice = || format!("a request may hold about {most} {what}; send them in parts");
@@ -55,66 +55,13 @@ pub fn from_json(text: &[u8]) -> Result<Rows, Problem> {
     Ok(items.into_iter().map(read).enumerate().collect())
 }
 
-/// The columns are `auction`, `slot` if need be, and the input's fields, or `value` if it has none.
 pub fn from_csv(text: &[u8], shape: &Shape) -> Result<Rows, Problem> {
-    let (fields, is_record) = match shape {
-        Shape::Record(fields) => (fields.iter().map(|field| field.name.as_str()).collect(), true),
-        _ => (vec!["value"], false),
-    };
-    let mut reader = csv::ReaderBuilder::new().trim(csv::Trim::All).flexible(true).from_reader(text);
-    let header = reader.headers().map_err(|_| Problem::invalid("the file is not UTF-8 text"))?.clone();
-    check_header(&header.iter().collect::<Vec<_>>(), &fields).map_err(|flaw| {
-        let wanted = fields.join(",");
-        Problem::invalid(format!(
-            "the first line {flaw}; it should be auction,slot,{wanted} (slot may be left out)"
-        ))
-    })?;
-
-    let read = |record: &csv::ByteRecord| {
-        if record.len() != header.len() {
-            return Err(format!("it has {} cells, and the first line has {}", record.len(), header.len()));
-        }
-        let filled = header.iter().zip(record).filter(|(_, cell)| !cell.is_empty());
-        let mut cells: Map<_, _> = filled.map(|(name, cell)| (name.into(), cell_value(cell))).collect();
-        let auction = cells.shift_remove("auction").and_then(|cell| serde_json::from_value(cell).ok());
-        let slot = cells.shift_remove("slot").map_or(Some(0), |cell| serde_json::from_value(cell).ok());
-        let value = if is_record { (!cells.is_empty()).then(|| cells.into()) } else { cells.remove("value") };
-        Ok(NewBid {
-            auction: auction.ok_or("in `auction`: expected an auction's number")?,
-            slot: slot.ok_or("in `slot`: expected a whole number from 0 to 255")?,
-            withdraw: value.is_none(),
-            value,
-        })
-    };
-    let rows = reader.byte_records().zip(1..).map(|(record, count)| {
-        at_most(ROWS_MAX, count, "bids")?;
-        let record = record.map_err(|error| Problem::invalid(error.to_string()))?;
-        Ok((record.position().map_or(0, |position| line_of(position, text)), read(&record)))
-    });
-    rows.collect()
-}
-
-/// The reader gives the place where it began to look, which is before any blank lines and half of a CRLF.
-fn line_of(position: &csv::Position, text: &[u8]) -> usize {
-    let skipped = text.iter().skip(position.byte() as usize).take_while(|byte| b"\r\n".contains(byte));
-    position.line() as usize + skipped.filter(|byte| **byte == b'\n').count()
-}
-
-fn check_header(header: &[&str], fields: &[&str]) -> Result<(), String> {
-    for (place, name) in header.iter().enumerate() {
-        if !fields.contains(name) && !["auction", "slot"].contains(name) {
-            return Err(format!("has an unknown column `{name}`"));
-        } else if header[..place].contains(name) {
-            return Err(format!("has `{name}` twice"));
-        }
-    }
-    let missing = ["auction"].iter().chain(fields).find(|name| !header.contains(name));
-    missing.map_or(Ok(()), |name| Err(format!("lacks `{name}`")))
-}
-
-/// JSON, except that a party's name needs no quotes.
-fn cell_value(cell: &[u8]) -> Value {
-    serde_json::from_slice(cell).unwrap_or_else(|_| String::from_utf8_lossy(cell).into())
+    let lines = text.split(|byte| b"\r\n".contains(byte)).filter(|line| !line.is_empty());
+    at_most(ROWS_MAX, lines.skip(1).count(), "bids")?;
+    let rows = table::bids(text, shape).map_err(Problem::invalid)?;
+    let new =
+        |table::Bid { auction, slot, value }| NewBid { auction, slot, withdraw: value.is_none(), value };
+    Ok(rows.into_iter().map(|(line, bid)| (line, bid.map(new))).collect())
 }
 
 /// The rows as orders of `party` for one input, or all that is wrong with them.

@@ -33,7 +33,10 @@ use serde_json::Value;
 use std::{sync::Arc, time::Duration};
 use utoipa::{
     IntoParams, IntoResponses, OpenApi,
-    openapi::security::{Http, HttpAuthScheme, SecurityScheme},
+    openapi::{
+        self,
+        security::{Http, HttpAuthScheme, SecurityScheme},
+    },
 };
 use utoipa_axum::{router::OpenApiRouter, routes};
 
@@ -48,15 +51,28 @@ type Answer<T> = Result<Json<T>, Problem>;
     info(
         title = "Bulkhead agent",
         description = "Bid as one party, and read verified results. The bidder's folder has the address in \
-            agent.url and the token in agent.header. Any error is a Problem: 401 without the token, and 503 \
-            while too few operators answer."
+            agent.url and the token in agent.header; agent.sock there needs no token. Any error is a \
+            Problem: 401 without the token, and 503 while too few operators answer."
     ),
     components(schemas(Problem, Sent)),
     security(("token" = []))
 )]
 struct Outline;
 
-pub fn all(seat: Arc<Seat>, guard: Arc<Guard>) -> Router {
+/// The API and the page, for whoever passes the guard.
+pub fn for_port(seat: Arc<Seat>, guard: Arc<Guard>) -> Router {
+    let (api, description) = api(seat);
+    let api = api.route_layer(from_fn_with_state(guard.clone(), guard::demand_token));
+    finish(api.merge(page::routes()), description).layer(from_fn_with_state(guard, guard::refuse_strangers))
+}
+
+/// The API alone. The socket's permissions are its guard, and no web page can reach one.
+pub fn for_socket(seat: Arc<Seat>) -> Router {
+    let (api, description) = api(seat);
+    finish(api, description)
+}
+
+fn api(seat: Arc<Seat>) -> (Router, openapi::OpenApi) {
     let (api, mut description) = OpenApiRouter::with_openapi(Outline::openapi())
         .routes(routes!(status))
         .routes(routes!(program))
@@ -70,12 +86,14 @@ pub fn all(seat: Arc<Seat>, guard: Arc<Guard>) -> Router {
         .split_for_parts();
     let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     description.components.get_or_insert_default().add_security_scheme("token", bearer);
-    api.route_layer(from_fn_with_state(guard.clone(), guard::demand_token))
+    (api, description)
+}
+
+fn finish(routes: Router, description: openapi::OpenApi) -> Router {
+    routes
         .route("/openapi.json", get(async move || Json(description)))
-        .merge(page::routes())
         .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
         .layer(map_response(problem::restate))
-        .layer(from_fn_with_state(guard, guard::refuse_strangers))
 }
 
 /// Whether the cluster answers, and which round takes bids

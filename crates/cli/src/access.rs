@@ -1,12 +1,18 @@
 //! How a command reaches a running cluster.
 
-use crate::files;
-use anyhow::{Context, Result};
+use crate::{files, values::seconds};
+use anyhow::{Context, Result, ensure};
+use bulkhead_client::Admin;
+use bulkhead_host::{Runtime, Threads};
 use bulkhead_primitives::{OperatorId, SecretKey};
-use bulkhead_protocol::genesis::Cluster;
+use bulkhead_protocol::{
+    admin::{Request, Status},
+    genesis::Cluster,
+};
 use std::{
     collections::BTreeMap,
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 pub const ADMIN_KEY: &str = "admin.key";
@@ -15,7 +21,7 @@ pub const ADMIN_KEY: &str = "admin.key";
 pub struct AdminKeys {
     /// An administrator's key: FILE for every operator, or N=FILE for operator N alone. May be repeated
     /// [default: admin.key beside the cluster's file]
-    #[arg(long = "admin-key", value_name = "[N=]FILE")]
+    #[arg(long = "admin-key", value_name = "[N=]FILE", env = "BULKHEAD_ADMIN_KEY", global = true)]
     keys: Vec<String>,
 }
 
@@ -32,11 +38,73 @@ impl AdminKeys {
         let mut keys = BTreeMap::new();
         for (only, file) in files {
             let key = files::read_key(&file).context("this takes an administrator's key; see --admin-key")?;
-            let all = (0..=u8::MAX).map(OperatorId).take(cluster.operators.len());
+            let size = cluster.operators.len();
+            ensure!(
+                only.is_none_or(|operator| operator.index() < size),
+                "in --admin-key: this cluster's {size} operators are numbered from 0"
+            );
+            let all = (0..=u8::MAX).map(OperatorId).take(size);
             let operators: Vec<_> = only.map_or_else(|| all.collect(), |operator| vec![operator]);
             keys.extend(operators.into_iter().map(|operator| (operator, key.clone())));
         }
         Ok(keys)
+    }
+}
+
+/// A cluster, and the operators in it that a command speaks for.
+#[derive(Debug, clap::Args)]
+pub struct Access {
+    /// The cluster's public file
+    #[arg(
+        long,
+        value_name = "FILE",
+        env = "BULKHEAD_CLUSTER",
+        default_value = "cluster.toml",
+        global = true
+    )]
+    cluster: PathBuf,
+    #[command(flatten)]
+    admins: AdminKeys,
+}
+
+impl Access {
+    pub fn cluster(&self) -> Result<Cluster> {
+        let file = &self.cluster;
+        ensure!(file.exists(), "there is no {}; name the cluster's file with --cluster", file.display());
+        files::read_toml(file)
+    }
+
+    /// An administrator, and the runtime that it lives on.
+    pub fn connect(&self) -> Result<(Runtime, Admin)> {
+        let cluster = self.cluster()?;
+        let keys = self.admins.read(&self.cluster, &cluster)?;
+        let runtime = Runtime::new(Threads { light: 1, heavy: 1 })?;
+        let admin = Admin::new(&runtime.host_without_disk(), &cluster, keys)?;
+        Ok((runtime, admin))
+    }
+}
+
+/// For a command that each operator answers by itself, with its status.
+#[derive(Debug, clap::Args)]
+pub struct Operators {
+    #[command(flatten)]
+    access: Access,
+    /// How long to wait for an answer
+    #[arg(long, value_name = "SECONDS", default_value = "2", value_parser = seconds)]
+    patience: Duration,
+}
+
+impl Operators {
+    /// Gives `None` for each operator that does not answer.
+    pub fn ask(&self, request: &Request) -> Result<BTreeMap<OperatorId, Option<Status>>> {
+        let (runtime, admin) = self.access.connect()?;
+        let asked = admin.operators();
+        let mut answers = runtime.block_on(admin.survey(request, asked.len(), self.patience));
+        ensure!(
+            !answers.is_empty(),
+            "no operator answers; is its control node up, and is this its administrator's key?"
+        );
+        Ok(asked.iter().map(|operator| (*operator, answers.remove(operator))).collect())
     }
 }
 

@@ -11,6 +11,9 @@ use bulkhead_protocol::motion::Program;
 use bulkhead_sharing::Shape;
 use std::{path::Path, sync::Arc};
 
+/// What a party may send to one shard of one window, unless its admission says otherwise.
+pub const QUOTA_BYTES: u64 = 64 << 20;
+
 #[derive(Debug, Clone, clap::Args)]
 #[command(next_help_heading = "Compiling and deploying")]
 pub struct Compilation {

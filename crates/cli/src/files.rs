@@ -1,9 +1,14 @@
-//! The small files that commands share: keys and configurations.
+//! The small files that commands share: keys and configurations, and the folders that hold them.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use bulkhead_primitives::SecretKey;
 use serde::de::DeserializeOwned;
-use std::{fs, io::Write, os::unix::fs::OpenOptionsExt, path::Path};
+use std::{
+    fs,
+    io::Write,
+    os::unix::fs::{DirBuilderExt, OpenOptionsExt},
+    path::Path,
+};
 use zeroize::Zeroizing;
 
 pub fn read_text(path: &Path) -> Result<String> {
@@ -12,6 +17,25 @@ pub fn read_text(path: &Path) -> Result<String> {
 
 pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
     toml::from_str(&read_text(path)?).with_context(|| format!("cannot understand {}", path.display()))
+}
+
+pub fn write(path: &Path, contents: impl AsRef<[u8]>) -> Result<()> {
+    fs::write(path, contents).with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// For its owner's eyes only.
+pub fn create_private_folder(folder: &Path) -> Result<()> {
+    let made = fs::DirBuilder::new().recursive(true).mode(0o700).create(folder);
+    made.with_context(|| format!("cannot create {}", folder.display()))
+}
+
+/// Keeps other processes out of a folder for as long as the file is held. Two would garble one journal.
+pub fn lock(folder: &Path) -> Result<fs::File> {
+    let lock = fs::File::open(folder).with_context(|| format!("cannot use {}", folder.display()))?;
+    match lock.try_lock() {
+        Err(fs::TryLockError::WouldBlock) => bail!("another process is using {}", folder.display()),
+        locked => locked.map(|()| lock).with_context(|| format!("cannot lock {}", folder.display())),
+    }
 }
 
 /// A key file is one line of 64 hex digits.

@@ -1,12 +1,16 @@
 //! A bidder's folder: its key, the cluster that it trusts, and the journals of what it has signed.
 
 use crate::files;
-use anyhow::{Context, Result};
+use anyhow::{Result, ensure};
 use bulkhead_client::Config;
-use bulkhead_primitives::PublicKey;
+use bulkhead_language::interface::Interface;
+use bulkhead_primitives::{Party, PublicKey};
 use bulkhead_protocol::genesis::Cluster;
 use serde::{Deserialize, Serialize};
-use std::{fs, os::unix::fs::DirBuilderExt, path::Path};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
 
 const KEY: &str = "identity.key";
 const SETTINGS: &str = "bidder.toml";
@@ -18,20 +22,24 @@ struct Settings {
     cluster: Cluster,
 }
 
+/// Where a cluster on one machine keeps a bidder's folder.
+pub fn within(cluster: &Path, interface: &Interface, party: Party) -> PathBuf {
+    cluster.join("bidders").join(interface.party_name(party))
+}
+
 /// Makes the folder, for its owner's eyes only. A key that is there already is kept.
 pub fn create(folder: &Path, cluster: &Cluster, deployment: &str) -> Result<PublicKey> {
     let settings = toml::to_string(&Settings { deployment: deployment.into(), cluster: cluster.clone() })?;
-    let made = fs::DirBuilder::new().recursive(true).mode(0o700).create(folder);
-    let written = made.and_then(|()| fs::write(folder.join(SETTINGS), settings));
-    written.with_context(|| format!("cannot write to {}", folder.display()))?;
+    files::create_private_folder(folder)?;
+    files::write(&folder.join(SETTINGS), settings)?;
     Ok(files::read_or_create_key(&folder.join(KEY))?.public().clone())
 }
 
-/// The lock lasts as long as the file is held. Two processes would garble one journal.
+/// Gives the folder's lock too.
 pub fn open(folder: &Path) -> Result<(Config, fs::File)> {
-    let settings = files::read_toml(&folder.join(SETTINGS));
-    let Settings { deployment, cluster } = settings.context("not a bidder's folder; `init` makes one")?;
-    let lock = fs::File::open(folder)?;
-    lock.try_lock().with_context(|| format!("another process is using {}", folder.display()))?;
+    let (file, shown) = (folder.join(SETTINGS), folder.display());
+    ensure!(file.exists(), "{shown} is not a bidder's folder; `bulkhead bidder {shown} init` makes one");
+    let Settings { deployment, cluster } = files::read_toml(&file)?;
+    let lock = files::lock(folder)?;
     Ok((Config::new(cluster, deployment, files::read_key(&folder.join(KEY))?), lock))
 }

@@ -3,16 +3,17 @@
 //! The exit code is 0 when the work is done, 1 when it was refused or went wrong (with the reason on
 //! standard error), and 2 for bad usage.
 
-pub mod access;
+mod access;
 pub mod commands;
-pub mod deployment;
+mod deployment;
 pub mod files;
-pub mod home;
-pub mod node;
-pub mod playground;
-pub mod rule;
-pub mod supervisor;
-pub mod table;
+mod home;
+mod node;
+mod playground;
+mod rule;
+mod supervisor;
+mod tables;
+mod values;
 
 use std::{io, process::ExitCode};
 use tracing_subscriber::EnvFilter;
@@ -20,9 +21,16 @@ use tracing_subscriber::EnvFilter;
 /// Frames are allocated on one thread and freed on another, which the system's allocator does slowly.
 pub use mimalloc::MiMalloc as Allocator;
 
+const FIRST_STEPS: &str = "\
+Where to start:
+  to see it work     bulkhead demo
+  to write a rule    bulkhead check, explain, eval and run      docs/tutorial.md
+  to bid             bulkhead demo --serve, then agent          docs/bidding.md
+  to be an operator  bulkhead configure, status and admin       docs/deployment.md";
+
 /// Sealed-bid auctions with no trusted auctioneer.
 #[derive(Debug, clap::Parser)]
-#[command(name = "bulkhead", version)]
+#[command(name = "bulkhead", version, after_help = FIRST_STEPS)]
 pub struct Arguments {
     #[command(subcommand)]
     pub command: commands::Command,
@@ -43,8 +51,12 @@ pub fn start_logging() {
 }
 
 /// Writes to standard output. Unlike `print!`, it does not panic if nobody is reading.
-pub fn print(text: impl std::fmt::Display) -> anyhow::Result<()> {
+fn print(text: impl std::fmt::Display) -> anyhow::Result<()> {
     Ok(io::Write::write_all(&mut io::stdout(), text.to_string().as_bytes())?)
+}
+
+fn print_line(line: impl std::fmt::Display) -> anyhow::Result<()> {
+    print(format_args!("{line}\n"))
 }
 
 /// Says what went wrong, if anything did. A reader that has gone away, as `head` does, is not wrong.

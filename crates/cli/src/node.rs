@@ -9,12 +9,12 @@ use anyhow::{Context, Result};
 use axum::{Router, http::StatusCode, routing::get};
 use bulkhead_primitives::SecretKey;
 use bulkhead_protocol::operator::{Operator, Process};
-use std::{convert::Infallible, fs, os::unix::fs::DirBuilderExt, path::Path, sync::Arc};
+use std::{convert::Infallible, path::Path, sync::Arc};
 use tokio::signal::unix::{SignalKind, signal};
 
 pub fn read_operator(path: &Path) -> Result<(Operator, SecretKey)> {
     let operator = files::read_toml::<Operator>(path)?.read_from(path);
-    let key = files::read_key(&operator.key)?;
+    let key = files::read_key(&operator.key).context("this takes the operator's identity key")?;
     Ok((operator, key))
 }
 
@@ -33,7 +33,8 @@ pub async fn run<E: Into<anyhow::Error>>(
     read: impl Fn() -> Reading + Send + Sync + 'static,
 ) -> Result<()> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-    let _claim = claim(&process.folder)?;
+    files::create_private_folder(&process.folder)?;
+    let _lock = files::lock(&process.folder)?;
     tokio::select! {
         biased;
         _ = terminate.recv() => {}
@@ -43,16 +44,6 @@ pub async fn run<E: Into<anyhow::Error>>(
     }
     tracing::info!("stopping, as asked");
     Ok(())
-}
-
-/// Makes the folder, for its owner's eyes only, and locks it: two processes would garble one disk.
-fn claim(folder: &Path) -> Result<fs::File> {
-    let made = fs::DirBuilder::new().recursive(true).mode(0o700).create(folder);
-    let lock = made
-        .and_then(|()| fs::File::open(folder))
-        .with_context(|| format!("cannot use {}", folder.display()))?;
-    lock.try_lock().with_context(|| format!("another process is using {}", folder.display()))?;
-    Ok(lock)
 }
 
 async fn monitor(address: Option<&str>, read: Arc<dyn Fn() -> Reading + Send + Sync>) -> Result<()> {

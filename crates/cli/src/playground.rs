@@ -2,9 +2,9 @@
 
 use crate::{
     access::ADMIN_KEY,
-    commands::{admin::QUOTA_BYTES, up::keep_running},
-    deployment::Rule,
+    deployment::{QUOTA_BYTES, Rule},
     files, home,
+    supervisor::keep_running,
 };
 use anyhow::{Context, Result, ensure};
 use bulkhead_agent::Agent;
@@ -45,7 +45,11 @@ impl Playground {
     /// Until Ctrl-C.
     pub fn run(self) -> Result<()> {
         let (layout, interface) = (Layout(std::path::absolute(&self.folder)?), self.rule.interface());
-        ensure!(!layout.cluster_file().exists(), "{} has a cluster in it already", self.folder.display());
+        ensure!(
+            !layout.cluster_file().exists(),
+            "{} has a cluster in it already; give --out a new folder",
+            self.folder.display()
+        );
         let parties: Vec<_> = self.draw(0).parties().collect();
         ensure!(parties.contains(&self.party), "the demo's parties are numbered from 0 to {}", MEMBERS - 1);
         let key = files::read_or_create_key(&self.folder.join(ADMIN_KEY))?;
@@ -96,7 +100,7 @@ impl Playground {
     }
 
     fn home(&self, party: Party) -> PathBuf {
-        self.folder.join("bidders").join(self.rule.interface().party_name(party))
+        home::within(&self.folder, self.rule.interface(), party)
     }
 
     async fn deploy(&self, admin: &Admin, parties: &[Party]) -> Result<DeploymentId> {
@@ -153,7 +157,7 @@ impl Playground {
         let (party, seconds) = (self.rule.interface().party_name(self.party), self.period.as_secs_f64());
         eprintln!("You are {party}, among {rivals} made-up parties. A window closes every {seconds} s.");
         eprintln!("Your folder is {}. Ctrl-C ends it all.", self.home(self.party).display());
-        crate::print(format!("Open {address}\n"))
+        crate::print_line(format!("Open {address}"))
     }
 
     /// One round: like real freight traffic for the rules that it is known for, and otherwise by types alone.

@@ -63,6 +63,11 @@ impl Admin {
         &self.cluster
     }
 
+    /// Those that it speaks for.
+    pub fn operators(&self) -> &[OperatorId] {
+        &self.operators
+    }
+
     pub fn committee(&self) -> Committee {
         self.committee
     }

@@ -84,6 +84,13 @@ pub async fn run_watched(
     status: watch::Sender<Status>,
 ) -> Result<Infallible, Error> {
     let seat = Seat::new(host, config, key, status)?;
+    let address = &seat.config.cluster.operators[seat.me.index()].control;
+    tracing::info!(
+        operator = seat.me.0,
+        address,
+        listen = seat.config.listen,
+        "the control node has started"
+    );
     let mut vault = vault::Vault::open(&seat.host).await?;
     let (mut door, log_links) = door::Door::open(&seat).await?;
     let founded = founding::found(&seat, &mut vault, &mut door).await?;

@@ -58,12 +58,6 @@ impl Interface {
         Shape::Record(self.parameters.clone())
     }
 
-    /// Whether some JSON would give exactly these words for the parameters.
-    pub fn admits_parameters(&self, words: &[u64]) -> bool {
-        let shape = self.parameter_shape();
-        self.from_json(&shape, &self.words_to_json(&shape, words)).is_ok_and(|again| again == words)
-    }
-
     fn read(&self, shape: &Shape, json: &Json, words: &mut Vec<u64>) -> Result<(), Mismatch> {
         match shape {
             Shape::Scalar(Scalar::Bool) => {

@@ -1,10 +1,12 @@
 //! A workload as a folder: `workload.json`, `auctions.csv`, and a CSV file for each input.
 //!
-//! A record has a column for each field, and any other bid has the one column `value`. A cell holds JSON,
-//! except that a party's name needs no quotes. `window_ms` is one number, or one for each stage.
+//! The CSV files are [`table`]s whose columns come in a fixed order. `window_ms` is one number, or one for each stage.
 
-use crate::{Listing, Row, Workload};
-use bulkhead_language::interface::{Field, Interface, Shape};
+use crate::{
+    Listing, Row, Workload,
+    table::{self, Table, fields, header},
+};
+use bulkhead_language::interface::{Field, Interface};
 use bulkhead_primitives::Party;
 use csv::StringRecord;
 use serde::{Deserialize, Serialize};
@@ -25,7 +27,7 @@ const ROW_KEYS: [&str; 6] = ["round", "auction", "party", "slot", "version", "at
 #[error("{}{}: {problem}", path.display(), line.map_or(String::new(), |line| format!(", line {line}")))]
 pub struct Error {
     pub path: PathBuf,
-    pub line: Option<u64>,
+    pub line: Option<usize>,
     pub problem: String,
 }
 
@@ -174,12 +176,12 @@ impl Workload {
         if self.listings(round).len() <= auction as usize {
             return Err(format!("auctions.csv has no auction {auction} in round {round}"));
         }
-        let party = self.interface.party_named(&record[2]);
+        let party = self.interface.party_named(record[2].trim());
         let party = party.filter(|party| party.number < self.members[usize::from(party.role)]);
         let party =
             party.ok_or_else(|| format!("`{}` is not among the parties of workload.json", &record[2]))?;
         let cells = || record.iter().skip(ROW_KEYS.len());
-        let words = if cells().all(str::is_empty) {
+        let words = if cells().all(|cell| cell.trim().is_empty()) {
             None
         } else {
             Some(read_cells(&self.interface, fields, cells())?.into())
@@ -189,33 +191,20 @@ impl Workload {
     }
 }
 
-/// The CSV columns of a bid.
-fn fields(shape: &Shape) -> Vec<Field> {
-    match shape {
-        Shape::Record(fields) => fields.clone(),
-        _ => vec![Field { name: "value".into(), shape: shape.clone() }],
-    }
-}
-
-fn header<'a>(keys: &[&'a str], fields: &'a [Field]) -> Vec<&'a str> {
-    keys.iter().copied().chain(fields.iter().map(|field| field.name.as_str())).collect()
-}
-
 fn read_table(
     path: &Path,
     keys: &[&str],
     fields: &[Field],
     mut take: impl FnMut(&StringRecord) -> Result<(), String>,
 ) -> Result<(), Error> {
-    let unreadable = |error| Error::new(path, error);
-    let (mut reader, header) = (csv::Reader::from_path(path).map_err(unreadable)?, header(keys, fields));
-    if *reader.headers().map_err(unreadable)? != header {
+    let text = fs::read(path).map_err(|error| Error::new(path, error))?;
+    let (mut table, header) =
+        (Table::new(&text).map_err(|error| Error::new(path, error))?, header(keys, fields));
+    if table.header != header {
         return Err(Error::new(path, format!("the first line must be `{}`", header.join(","))));
     }
-    let mut record = StringRecord::new();
-    while reader.read_record(&mut record).map_err(unreadable)? {
-        let line = record.position().map(csv::Position::line);
-        take(&record).map_err(|problem| Error { path: path.into(), line, problem })?;
+    while let Some((line, row)) = table.next_row() {
+        row.and_then(&mut take).map_err(|problem| Error { path: path.into(), line: Some(line), problem })?;
     }
     Ok(())
 }
@@ -236,7 +225,7 @@ fn write_table(
 }
 
 fn number<T: FromStr>(record: &StringRecord, column: usize) -> Result<T, String> {
-    let (name, cell) = (ROW_KEYS[column], &record[column]);
+    let (name, cell) = (ROW_KEYS[column], record[column].trim());
     let kind = std::any::type_name::<T>();
     cell.parse().map_err(|_| format!("`{name}` must be a whole number that fits a {kind}, not `{cell}`"))
 }
@@ -248,7 +237,7 @@ fn read_cells<'a>(
 ) -> Result<Vec<u64>, String> {
     let mut words = Vec::with_capacity(fields.len());
     for (Field { name, shape }, cell) in fields.iter().zip(cells) {
-        let json = serde_json::from_str(cell).unwrap_or_else(|_| Json::from(cell));
+        let json = table::value(cell.trim());
         words.extend(interface.from_json(shape, &json).map_err(|error| error.within(name).to_string())?);
     }
     Ok(words)

@@ -2,11 +2,13 @@
 //!
 //! A workload is read from a folder ([`Workload::read`]), drawn like Tidewater's traffic ([`Tidewater`]), or
 //! drawn for any program from its types ([`Arbitrary`]). [`evaluate`] gives the results that it must have.
+//! [`table`] reads the CSV files that one bidder or administrator hands in.
 
 mod arbitrary;
 mod evaluate;
 mod folder;
 mod results;
+pub mod table;
 mod tidewater;
 
 pub use arbitrary::Arbitrary;

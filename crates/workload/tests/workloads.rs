@@ -139,7 +139,11 @@ fn a_bad_folder_is_refused_with_the_place_and_the_reason() {
         terms("0,0,shipper-0,300,1,0,5,5"),
         "terms.csv, line 2: `slot` must be a whole number that fits a u8, not `300`"
     );
-    assert!(terms("0,0").contains("line: 2"));
+    assert_eq!(terms("0,0"), "terms.csv, line 2: it has 2 cells, and the first line has 8");
+    assert_eq!(
+        terms("0, 0, shipper-0, 0, 1, 0, 5, 5\r\n\r\n0,0,shipper-0,0,2,0,5,x\r\n"),
+        "terms.csv, line 4: in `max_transit`: expected a whole number from 0 to 255, found \"x\""
+    );
     assert_eq!(
         refusal("auctions.csv", "round,auction\n"),
         "auctions.csv: the first line must be `round,auction,shipper,miles`"

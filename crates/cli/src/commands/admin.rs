@@ -1,25 +1,21 @@
-use super::run::seconds;
-use crate::{access, deployment::Compilation, files, table};
+use crate::{
+    access::{self, Access},
+    deployment::{Compilation, QUOTA_BYTES},
+    tables,
+    values::seconds,
+};
 use anyhow::{Context, Result, ensure};
 use bulkhead_client::Admin;
 use bulkhead_harness::record::PublicRecord;
-use bulkhead_host::{Host, Runtime, Threads};
+use bulkhead_host::Host;
 use bulkhead_language::interface::Interface;
 use bulkhead_primitives::{Party, PublicKey, Time, Window};
 use bulkhead_protocol::{
-    genesis::Cluster,
     ledger::Deployment,
     motion::{Bidder, Change, Motion, Schedule},
 };
 use bulkhead_workload::Listing;
-use std::{
-    io::Write,
-    path::{Path, PathBuf},
-    time::Duration,
-};
-
-/// What a party may send to one shard of one window, unless its admission says otherwise.
-pub const QUOTA_BYTES: u64 = 64 << 20;
+use std::{path::PathBuf, time::Duration};
 
 /// Deploy programs, admit bidders, list auctions and set the schedule
 ///
@@ -27,11 +23,8 @@ pub const QUOTA_BYTES: u64 = 64 << 20;
 /// Each command waits for that. With one key for all operators, as `bulkhead up` makes, once is enough.
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
-    /// The cluster's cluster.toml
-    #[arg(long, value_name = "FILE", env = "BULKHEAD_CLUSTER")]
-    cluster: PathBuf,
     #[command(flatten)]
-    admins: access::AdminKeys,
+    access: Access,
     /// The same change is made only once. To make it again, give each time another number here
     #[arg(long, global = true, value_name = "N", default_value_t = 0)]
     again: u32,
@@ -46,8 +39,9 @@ pub struct Arguments {
 enum Action {
     /// Deploy a program. Each operator compiles it and checks its labels before it approves
     Deploy {
+        /// The program
         file: PathBuf,
-        /// [default: the program's own name]
+        /// What to call the deployment [default: the program's own name]
         #[arg(long)]
         name: Option<String>,
         #[command(flatten)]
@@ -57,6 +51,7 @@ enum Action {
     },
     /// Admit bidders. A party keeps its first key for good
     Admit {
+        /// The name under which the program is deployed
         deployment: String,
         /// As in carrier-3=9f86d081...
         #[arg(required = true, value_name = "PARTY=KEY")]
@@ -66,13 +61,20 @@ enum Action {
         quota: u64,
     },
     /// Revoke a bidder's admission
-    Revoke { deployment: String, party: String },
+    Revoke {
+        /// The name under which the program is deployed
+        deployment: String,
+        /// As in carrier-3
+        party: String,
+    },
     /// List auctions, from a CSV file with a column for each of the program's parameters
     ///
     /// It may also have the columns round and auction, as a workload's auctions.csv has. Without the latter the
     /// auctions count from 0.
     List {
+        /// The name under which the program is deployed
         deployment: String,
+        /// The auctions
         file: PathBuf,
         /// For rows that name no round [default: the earliest that is open]
         #[arg(long)]
@@ -80,6 +82,7 @@ enum Action {
     },
     /// Change when windows close
     Schedule {
+        /// The name under which the program is deployed
         deployment: String,
         #[command(flatten)]
         clock: Clock,
@@ -89,16 +92,21 @@ enum Action {
     },
     /// Close a window now
     Close {
+        /// The name under which the program is deployed
         deployment: String,
         /// Separate administrators must give it, or a late one would close the next window too
         /// [default: the earliest window that is open]
         #[arg(long)]
         round: Option<u64>,
+        /// For a program with several stages, which one, from 0
         #[arg(long, default_value_t = 0, requires = "round")]
         stage: u8,
     },
     /// Make the rounds that are open the last
-    Retire { deployment: String },
+    Retire {
+        /// The name under which the program is deployed
+        deployment: String,
+    },
 }
 
 #[derive(Debug, clap::Args)]
@@ -121,21 +129,20 @@ struct Office {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let Arguments { cluster: file, admins, again, patience, action } = arguments;
-    let cluster: Cluster = files::read_toml(&file)?;
-    let keys = admins.read(&file, &cluster)?;
-    let runtime = Runtime::new(Threads { light: 1, heavy: 1 })?;
-    let (host, voices) = (runtime.host_without_disk(), keys.len());
-    let admin = Admin::new(&host, &cluster, keys)?;
-    let quorum = admin.committee().quorum();
-    let office = Office { host: host.clone(), admin, again, is_alone: voices >= quorum };
+    let Arguments { access, again, patience, action } = arguments;
+    let (runtime, admin) = access.connect()?;
+    let (host, quorum) = (runtime.host_without_disk(), admin.committee().quorum());
+    let office = Office { host: host.clone(), is_alone: admin.operators().len() >= quorum, admin, again };
+    if !office.is_alone {
+        eprintln!("This is done once the administrators of {quorum} operators have asked for it.");
+    }
     let done = runtime.block_on(host.timeout(patience, office.act(action))).with_context(|| {
         format!(
             "not done after {} s; it takes {quorum} operators that are up and approve",
             patience.as_secs()
         )
     })?;
-    Ok(writeln!(std::io::stdout(), "{}", done?)?)
+    crate::print_line(done?)
 }
 
 impl Office {
@@ -167,10 +174,11 @@ impl Office {
             Action::List { deployment, file, round } => {
                 let (deployment, interface) = self.find(&deployment).await?;
                 let auctions =
-                    read_auctions(&file, &interface, round.unwrap_or(deployment.first_open().round))?;
+                    tables::read_auctions(&file, &interface, round.unwrap_or(deployment.first_open().round))?;
                 let is_next = |one: &Listing, next: &Listing| {
                     (one.round, one.auction + 1) == (next.round, next.auction)
                 };
+                check_numbering(&auctions, &deployment)?;
                 for run in auctions.chunk_by(is_next) {
                     let parameters = run.iter().map(|listing| listing.parameters.clone());
                     self.admin.list(deployment.id, run[0].round, run[0].auction, parameters).await?;
@@ -185,7 +193,9 @@ impl Office {
             }
             Action::Close { deployment, round, stage } => {
                 ensure!(self.is_alone || round.is_some(), "give --round, the same as the others do");
-                let open = self.find(&deployment).await?.0.first_open();
+                let (deployment, interface) = self.find(&deployment).await?;
+                let (open, stages) = (deployment.first_open(), interface.stages.len());
+                ensure!(usize::from(stage) < stages, "the program's last stage is {}", stages - 1);
                 let window @ Window { round, stage, .. } =
                     round.map_or(open, |round| Window { round, stage, ..open });
                 self.admin.close(window).await;
@@ -225,28 +235,27 @@ impl Office {
     }
 }
 
+/// Operators would hold on to a listing that skips a number, and enact it whenever the gap came to be filled.
+fn check_numbering(auctions: &[Listing], deployment: &Deployment) -> Result<()> {
+    for listings in auctions.chunk_by(|one, next| one.round == next.round) {
+        let mut next = deployment.auctions(listings[0].round).len() as u32;
+        for Listing { round, auction, .. } in listings {
+            ensure!(*auction <= next, "round {round} needs an auction {next} before it can have {auction}");
+            next = next.max(auction + 1);
+        }
+    }
+    Ok(())
+}
+
 fn party(interface: &Interface, name: &str) -> Result<Party> {
     let example = interface.party_name(Party { number: 0, role: 0 });
     interface
         .party_named(name)
-        .with_context(|| format!("`{name}` is no party of this program, as {example} is"))
+        .with_context(|| format!("this program has no party `{name}`; its parties have names like {example}"))
 }
 
 fn read_bidder(interface: &Interface, text: &str, quota_bytes: u64) -> Result<Bidder> {
     let (name, key) = text.split_once('=').with_context(|| format!("`{text}` is not PARTY=KEY"))?;
     let key = key.parse::<PublicKey>().with_context(|| format!("the key of {name}"))?;
     Ok(Bidder { party: party(interface, name)?, key, quota_bytes })
-}
-
-/// In order of round and number.
-pub fn read_auctions(file: &Path, interface: &Interface, round: u64) -> Result<Vec<Listing>> {
-    let mut auctions = table::read(file, |index, mut cells| {
-        let (round, auction) = (cells.take("round")?.unwrap_or(round), cells.take("auction")?);
-        let parameters = interface.from_json(&interface.parameter_shape(), &cells.0.into())?;
-        let auction = auction.unwrap_or(index as u32);
-        ensure!(auction < u32::MAX, "auctions count from 0");
-        Ok(Listing { round, auction, parameters })
-    })?;
-    auctions.sort_by_key(|listing| (listing.round, listing.auction));
-    Ok(auctions)
 }

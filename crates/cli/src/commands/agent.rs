@@ -9,8 +9,8 @@ use std::path::PathBuf;
 /// Bid from a web page, or from any program by plain HTTP
 ///
 /// Holds one bidder's key, and serves a page and a JSON API to its owner on this machine until Ctrl-C. Prints
-/// the page's address. A program finds the API's address in HOME/agent.url, the header to send in
-/// HOME/agent.header, and a description at /openapi.json.
+/// the page's address. A program connects to the socket HOME/agent.sock, or else to the address in HOME/agent.url
+/// with the header in HOME/agent.header. The API is described at /openapi.json.
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
     /// The bidder's folder, from `bulkhead bidder HOME init`
@@ -29,7 +29,7 @@ pub fn run(Arguments { home, port, all }: Arguments) -> Result<()> {
     runtime.block_on(async {
         let interruption = local::interruption()?;
         let agent = Agent::open(runtime.host(&home), config, &home, port.unwrap_or(0)).await?;
-        crate::print(format!("Open {}\n", agent.page_address()))?;
+        crate::print_line(format!("Open {}", agent.page_address()))?;
         let focus = if all { Focus::EVERYTHING } else { Focus::OWN };
         tokio::select! {
             biased;

@@ -22,6 +22,7 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> Result<()> {
     let Arguments { dir, cluster, json } = arguments;
     let folder = if dir.join("record.json").exists() { dir } else { dir.join("record") };
+    ensure!(folder.exists(), "there is no {}; `bulkhead run --out` writes one", folder.display());
     let found = PublicRecord::audit_folder(&folder)?;
     if let Some(file) = cluster {
         let keys = files::read_toml::<Cluster>(&file)?.keys();

@@ -1,14 +1,13 @@
-use super::run::seconds;
-use crate::{files, home, table};
+use crate::{files, home, print_line, tables, values::seconds};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bulkhead_client::{Client, Ending, Error, Fate, Focus, Order, Published};
 use bulkhead_host::{Host, Runtime, Threads};
-use bulkhead_language::interface::{Interface, Shape};
+use bulkhead_language::interface::Interface;
 use bulkhead_primitives::{AuctionId, Time, Window};
 use bulkhead_protocol::bidder::{Calendar, Interest};
+use bulkhead_workload::table;
 use serde_json::{Value as Json, json};
 use std::{
-    io::Write,
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -60,6 +59,7 @@ enum Action {
     Upload {
         /// The program's name for this kind of bid
         input: String,
+        /// The bids
         file: PathBuf,
     },
     /// Show what has become of each sheet sent in a round
@@ -79,6 +79,7 @@ enum Action {
 struct Place {
     /// The program's name for this kind of bid
     input: String,
+    /// The auction's number, as `auctions` shows it
     auction: AuctionId,
     /// A party may hold one bid in each slot
     #[arg(long, default_value_t = 0)]
@@ -96,7 +97,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let Arguments { home, patience, round, action } = arguments;
     if let Action::Init { cluster, deployment } = &action {
         let key = home::create(&home, &files::read_toml(cluster)?, deployment)?;
-        return Ok(writeln!(std::io::stdout(), "{key}")?);
+        return print_line(key);
     }
     let (config, _lock) = home::open(&home)?;
     let runtime = Runtime::new(Threads { light: 1, heavy: 1 })?;
@@ -106,10 +107,6 @@ pub fn run(arguments: Arguments) -> Result<()> {
         let client = client.context("too few operators answer; is the cluster running?")??;
         Bidder { host, client, round, patience }.act(action).await
     })
-}
-
-fn print(line: &Json) -> Result<()> {
-    Ok(writeln!(std::io::stdout(), "{line}")?)
 }
 
 fn describe(fate: Option<Fate>) -> String {
@@ -126,12 +123,15 @@ impl Bidder {
         let order = |Place { input, auction, slot }, value| {
             anyhow::Ok(vec![Order { auction, input: self.input(&input)?, slot, version: None, value }])
         };
+        let plainly = |_, why| why;
         match action {
             Action::Init { .. } => Ok(()),
             Action::Auctions => self.auctions().await,
-            Action::Bid { place, value } => self.send(order(place, Some(table::value(&value)))?, None).await,
-            Action::Withdraw(place) => self.send(order(place, None)?, None).await,
-            Action::Upload { input, file } => self.send(self.read_orders(&input, &file)?, Some(&file)).await,
+            Action::Bid { place, value } => {
+                self.send(order(place, Some(table::value(&value)))?, plainly).await
+            }
+            Action::Withdraw(place) => self.send(order(place, None)?, plainly).await,
+            Action::Upload { input, file } => self.upload(&input, &file).await,
             Action::Sheets => self.sheets().await,
             Action::Results { follow, all } => self.results(follow, all).await,
         }
@@ -171,36 +171,29 @@ impl Bidder {
         let closes_in_s = (close != Time::NEVER).then(|| close.since(self.host.now()).as_secs());
         for (auction, words) in self.patiently(self.client.auctions(round, Interest::All)).await? {
             let parameters = interface.words_to_json(&interface.parameter_shape(), &words);
-            print(
-                &json!({"round": round, "auction": auction, "parameters": parameters, "closes_in_s": closes_in_s}),
+            print_line(
+                json!({"round": round, "auction": auction, "parameters": parameters, "closes_in_s": closes_in_s}),
             )?;
         }
         Ok(())
     }
 
-    fn read_orders(&self, input: &str, file: &Path) -> Result<Vec<Order>> {
+    async fn upload(&self, input: &str, file: &Path) -> Result<()> {
         let input = self.input(input)?;
-        let is_record = matches!(self.interface().inputs[usize::from(input)].shape, Shape::Record(_));
-        table::read(file, |_, mut cells| {
-            let auction = cells.take("auction")?.context("each row needs an `auction`")?;
-            let slot = cells.take("slot")?.unwrap_or(0);
-            let value = match cells.0.is_empty() {
-                true => None,
-                false if is_record => Some(cells.0.into()),
-                false => Some(cells.take("value")?.context("this input has the one column `value`")?),
-            };
-            Ok(Order { auction, input, slot, version: None, value })
-        })
+        let rows = tables::read_bids(file, &self.interface().inputs[usize::from(input)].shape)?;
+        let order =
+            |table::Bid { auction, slot, value }| Order { auction, input, slot, version: None, value };
+        let (lines, orders): (Vec<_>, _) = rows.into_iter().map(|(line, bid)| (line, order(bid))).unzip();
+        self.send(orders, |index, why| tables::complaint(file, lines[index], &why)).await
     }
 
-    /// All the orders are for one input.
-    async fn send(&self, orders: Vec<Order>, file: Option<&Path>) -> Result<()> {
+    /// All the orders are for one input. `complain` words what is wrong with the order of some index.
+    async fn send(&self, orders: Vec<Order>, complain: impl Fn(usize, String) -> String) -> Result<()> {
         let input = orders.first().context("there are no bids in the file")?.input;
         let (window, _) = self.window(Some(self.interface().inputs[usize::from(input)].stage)).await?;
         let tickets = match self.patiently(self.client.submit(window, orders)).await? {
             Err(Error::Orders(complaints)) => {
-                let place = |index| file.map_or(String::new(), |file| table::place(file, index) + ": ");
-                let lines: Vec<_> = complaints.into_iter().map(|(index, why)| place(index) + &why).collect();
+                let lines: Vec<_> = complaints.into_iter().map(|(index, why)| complain(index, why)).collect();
                 bail!("nothing was sent:\n{}", lines.join("\n"));
             }
             tickets => tickets?,
@@ -210,7 +203,9 @@ impl Bidder {
             let (sheet, bids) = (ticket.sheet, ticket.orders.len());
             let fate = self.patiently(ticket.verdict()).await.ok().transpose()?.map(|verdict| verdict.fate);
             self.client.flush().await?;
-            print(&json!({"round": window.round, "sheet": sheet, "bids": bids, "status": describe(fate)}))?;
+            print_line(
+                json!({"round": window.round, "sheet": sheet, "bids": bids, "status": describe(fate)}),
+            )?;
             unsaved = unsaved.or((fate != Some(Fate::Saved)).then_some(fate));
         }
         match unsaved {
@@ -238,7 +233,7 @@ impl Bidder {
                 json!({"input": input, "auction": bid.auction, "slot": bid.slot, "version": bid.version,
                     "withdrawn": bid.withdrawn, "value": value.as_deref().map(table::value)})
             });
-            print(&json!({"round": round, "sheet": filled.id, "status": describe(progress.fate),
+            print_line(json!({"round": round, "sheet": filled.id, "status": describe(progress.fate),
                 "receipts": progress.receipts, "objection": progress.objection.map(|it| it.to_string()),
                 "bids": bids.collect::<Json>()}))?;
         }
@@ -292,7 +287,7 @@ impl Bidder {
                     }
                 }
             }
-            print(&line)?;
+            print_line(line)?;
         }
         Ok(())
     }

@@ -3,7 +3,7 @@ use anyhow::Result;
 use bulkhead_compiler::Options;
 use std::path::PathBuf;
 
-/// Accepts a program, or says how it would leak a secret or could be cheated.
+/// Accept a program, or say how it would leak a secret or could be cheated.
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
     /// The program, such as examples/lane.bh.
@@ -17,10 +17,7 @@ pub fn run(Arguments { file, json }: Arguments) -> Result<()> {
     let rule = RuleFile::read(&file)?;
     if json {
         let errors = bulkhead_compiler::compile(&rule.text, Options::default()).err().unwrap_or_default();
-        crate::print(format_args!(
-            "{}\n",
-            serde_json::json!({ "accepted": errors.is_empty(), "errors": errors })
-        ))?;
+        crate::print_line(serde_json::json!({ "accepted": errors.is_empty(), "errors": errors }))?;
         anyhow::ensure!(errors.is_empty(), "{} is rejected", file.display());
         return Ok(());
     }

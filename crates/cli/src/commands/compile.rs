@@ -2,11 +2,12 @@ use crate::rule::{RuleFile, Selection, split};
 use anyhow::Result;
 use std::path::PathBuf;
 
-/// Splits a program among the bidders and the committee, and prints the outcome.
+/// Split a program among the bidders and the committee, and print the outcome.
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
     /// The program, such as examples/lane.bh.
     file: PathBuf,
+    /// What to print
     #[arg(long, value_enum, default_value_t = Emit::Roles)]
     emit: Emit,
     #[command(flatten)]
@@ -31,6 +32,6 @@ pub fn run(Arguments { file, emit, selection }: Arguments) -> Result<()> {
         Emit::Core => crate::print(split.central()),
         Emit::Choreography => crate::print(split.choreography()),
         Emit::Roles => crate::print(split.project()),
-        Emit::Hash => crate::print(format_args!("{}\n", split.project().hash())),
+        Emit::Hash => crate::print_line(split.project().hash()),
     }
 }

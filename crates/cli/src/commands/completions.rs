@@ -6,6 +6,7 @@ use std::io::Write;
 /// For bash: `source <(bulkhead completions bash)`.
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
+    /// Which shell
     shell: clap_complete::Shell,
 }
 

@@ -3,7 +3,7 @@ use anyhow::{Context, Result, ensure};
 use bulkhead_harness::local::{self, Layout, Site};
 use bulkhead_primitives::{Committee, OperatorId, PublicKey};
 use bulkhead_protocol::operator::Policy;
-use std::{collections::BTreeMap, io::Write, path::PathBuf};
+use std::{collections::BTreeMap, path::PathBuf};
 
 /// Write the files of a cluster on named hosts, and print what to run on each
 ///
@@ -74,5 +74,5 @@ pub fn run(arguments: Arguments) -> Result<()> {
         (!is_address).then(|| format!("0.0.0.0:{port}"))
     };
     layout.write(&sites, Policy { cold, ..Policy::default() }, listen)?;
-    Ok(writeln!(std::io::stdout(), "{}", commands.join("\n"))?)
+    crate::print_line(commands.join("\n"))
 }

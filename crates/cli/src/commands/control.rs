@@ -7,7 +7,7 @@ use bulkhead_protocol::operator::Operator;
 use std::path::PathBuf;
 use tokio::sync::watch;
 
-/// Runs an operator's control node.
+/// Run an operator's control node.
 ///
 /// On its first start it holds the ceremony with the other operators. On any later one it rejoins them,
 /// whether its disk is current, old or empty. It stops on SIGTERM.

@@ -1,7 +1,6 @@
-use super::status::Operators;
+use crate::access::Operators;
 use anyhow::{Context, Result};
 use bulkhead_protocol::admin::Request;
-use std::io::Write;
 
 /// Move every shard off one of an operator's workers, so that it can be stopped
 ///
@@ -32,7 +31,7 @@ pub fn run(Arguments { worker: address, undo, operators }: Arguments) -> Result<
         let left: u64 = workers.iter().map(|worker| worker.shards.len() as u64 - settled(worker)).sum();
         if undo || left == 0 {
             let outcome = if undo { "may have shards again" } else { "has no shards, and can be stopped" };
-            return Ok(writeln!(std::io::stdout(), "{address} {outcome}")?);
+            return crate::print_line(format!("{address} {outcome}"));
         }
         if said.replace(left) != Some(left) {
             let has_sibling = workers.iter().any(|worker| worker.alive && !worker.draining);

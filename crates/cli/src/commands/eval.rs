@@ -1,6 +1,6 @@
-use crate::rule::RuleFile;
+use crate::{rule::RuleFile, tables};
 use anyhow::Result;
-use bulkhead_workload::{Workload, evaluate};
+use bulkhead_workload::evaluate;
 use std::path::PathBuf;
 
 /// Run a program in the clear, on this machine alone, and print a line of JSON for each auction
@@ -19,7 +19,7 @@ pub struct Arguments {
 
 pub fn run(Arguments { file, workload, seed }: Arguments) -> Result<()> {
     let program = RuleFile::read(&file)?.central()?;
-    let workload = Workload::read(&workload, &program.interface)?;
+    let workload = tables::read_workload(&workload, &program.interface)?;
     crate::print(
         evaluate(&program, &workload, seed).iter().map(|line| format!("{line}\n")).collect::<String>(),
     )

@@ -1,8 +1,6 @@
-use crate::{access, files};
+use crate::{access::Access, files, print_line};
 use anyhow::{Context, Result, ensure};
-use bulkhead_client::Admin;
 use bulkhead_harness::record::PublicRecord;
-use bulkhead_host::{Runtime, Threads};
 use bulkhead_primitives::codec;
 use bulkhead_protocol::{
     genesis::{Cluster, Genesis, Unanimous},
@@ -12,7 +10,6 @@ use bulkhead_sharing::Evidence;
 use serde::{Deserialize, Serialize};
 use std::{
     collections::BTreeMap,
-    io::Write,
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -25,15 +22,16 @@ const PATIENCE: Duration = Duration::from_secs(120);
 /// offline.
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
+    /// The file of evidence
     file: PathBuf,
     /// Write the file first, from the running cluster's log
     #[arg(long)]
     fetch: bool,
-    /// The cluster's cluster.toml
-    #[arg(long, value_name = "FILE", env = "BULKHEAD_CLUSTER")]
-    cluster: PathBuf,
+    /// Print one JSON object for each operator that cheated
+    #[arg(long)]
+    json: bool,
     #[command(flatten)]
-    admins: access::AdminKeys,
+    access: Access,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -42,18 +40,15 @@ struct Dossier {
     evidence: Vec<Evidence>,
 }
 
-pub fn run(Arguments { file, fetch, cluster: cluster_file, admins }: Arguments) -> Result<()> {
-    let cluster: Cluster = files::read_toml(&cluster_file)?;
+pub fn run(Arguments { file, fetch, json, access }: Arguments) -> Result<()> {
     if fetch {
-        let runtime = Runtime::new(Threads { light: 1, heavy: 1 })?;
-        let host = runtime.host_without_disk();
-        let admin = Admin::new(&host, &cluster, admins.read(&cluster_file, &cluster)?)?;
-        let record = runtime.block_on(host.timeout(PATIENCE, PublicRecord::fetch_log(&admin, 0)));
+        let (runtime, admin) = access.connect()?;
+        let record = runtime
+            .block_on(runtime.host_without_disk().timeout(PATIENCE, PublicRecord::fetch_log(&admin, 0)));
         let dossier = extract(record.context("the operators do not answer")??)?;
-        std::fs::write(&file, serde_json::to_vec(&dossier)?)
-            .with_context(|| format!("cannot write {}", file.display()))?;
+        files::write(&file, serde_json::to_vec(&dossier)?)?;
     }
-    check(&file, &cluster)
+    check(&file, &access.cluster()?, json)
 }
 
 /// One sound piece against each operator. A cheater can put unsound ones in the log.
@@ -69,21 +64,23 @@ fn extract(record: PublicRecord) -> Result<Dossier> {
     Ok(Dossier { genesis: record.genesis, evidence: evidence.into_values().collect() })
 }
 
-fn check(file: &Path, cluster: &Cluster) -> Result<()> {
+fn check(file: &Path, cluster: &Cluster, json: bool) -> Result<()> {
     let dossier = serde_json::from_str(&files::read_text(file)?);
     let Dossier { genesis, evidence } =
         dossier.with_context(|| format!("{} is not a file of evidence", file.display()))?;
     let roster =
         genesis.statement.roster().filter(|roster| roster.keys() == cluster.keys() && genesis.verify(roster));
     let roster = roster.context("the evidence is not about this cluster")?;
-    let mut out = std::io::stdout().lock();
     for piece in &evidence {
         let accused = piece.accused();
         ensure!(piece.check(&roster) == Some(accused), "the evidence against {accused} does not hold");
-        writeln!(out, "{accused} cheated in shard {}, under its own signature", piece.shard())?;
+        print_line(match json {
+            true => serde_json::json!({"operator": accused, "shard": piece.shard().to_string()}).to_string(),
+            false => format!("{accused} cheated in shard {}, under its own signature", piece.shard()),
+        })?;
     }
-    if evidence.is_empty() {
-        writeln!(out, "there is no evidence against anyone")?;
+    if evidence.is_empty() && !json {
+        print_line("there is no evidence against anyone")?;
     }
     Ok(())
 }

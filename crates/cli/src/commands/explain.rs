@@ -1,10 +1,13 @@
-use crate::rule::{RuleFile, Selection, split};
-use anyhow::{Context, Result};
+use crate::{
+    files, print, print_line,
+    rule::{RuleFile, Selection, split},
+};
+use anyhow::Result;
 use bulkhead_compiler::{Compiled, Mechanism, explain::Cost};
 use bulkhead_engine::Engine;
-use std::{fs, path::PathBuf, sync::Arc};
+use std::{path::PathBuf, sync::Arc};
 
-/// Says who learns what, which mechanism holds each variable, and what a round will cost.
+/// Say who learns what, which mechanism holds each variable, and what a round will cost.
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
     /// The program, such as examples/lane.bh.
@@ -12,20 +15,23 @@ pub struct Arguments {
     /// Print it as JSON.
     #[arg(long, conflicts_with = "html")]
     json: bool,
-    /// Write it as one self-contained web page, to this file or else to standard output.
-    #[arg(long, value_name = "PAGE")]
-    html: Option<Option<PathBuf>>,
+    /// Write it as one self-contained web page
+    #[arg(long)]
+    html: bool,
+    /// Where to write the page [default: standard output]
+    #[arg(requires = "html")]
+    page: Option<PathBuf>,
     /// The auctions in a round, for the estimate of cost.
-    #[arg(long, default_value_t = 2_000)]
+    #[arg(long, value_name = "N", default_value_t = 2_000)]
     auctions: u32,
     /// The bids in an auction, for the estimate of cost.
-    #[arg(long, default_value_t = 200)]
+    #[arg(long, value_name = "N", default_value_t = 200)]
     bids: u32,
     #[command(flatten)]
     selection: Selection,
 }
 
-pub fn run(Arguments { file, json, html, auctions, bids, selection }: Arguments) -> Result<()> {
+pub fn run(Arguments { file, json, html, page, auctions, bids, selection }: Arguments) -> Result<()> {
     let rule = RuleFile::read(&file)?;
     let split = split(rule.source(), selection.options())?;
     let mut explanation = split.explain(rule.source());
@@ -38,12 +44,11 @@ pub fn run(Arguments { file, json, html, auctions, bids, selection }: Arguments)
         );
     }
     explanation.cost = (!failed).then_some(cost);
-    match html {
-        Some(Some(page)) => fs::write(&page, explanation.html(&rule.text))
-            .with_context(|| format!("cannot write {}", page.display())),
-        Some(None) => crate::print(explanation.html(&rule.text)),
-        None if json => crate::print(serde_json::to_string_pretty(&explanation)? + "\n"),
-        None => crate::print(explanation),
+    match page {
+        Some(page) => files::write(&page, explanation.html(&rule.text)),
+        None if html => print(explanation.html(&rule.text)),
+        None if json => print_line(serde_json::to_string_pretty(&explanation)?),
+        None => print(explanation),
     }
 }
 

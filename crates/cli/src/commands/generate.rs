@@ -1,5 +1,5 @@
-use crate::rule::RuleFile;
-use anyhow::Result;
+use crate::{rule::RuleFile, values::share};
+use anyhow::{Result, ensure};
 use bulkhead_workload::Arbitrary;
 use std::path::PathBuf;
 
@@ -11,7 +11,7 @@ use std::path::PathBuf;
 pub struct Arguments {
     /// The program
     file: PathBuf,
-    /// The folder to write
+    /// The folder to write. It must not hold a workload yet
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
     /// How many rounds
@@ -27,7 +27,7 @@ pub struct Arguments {
     #[arg(long, value_name = "N", default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..))]
     slots: u8,
     /// The share of bids that are signed twice, from 0 to 1
-    #[arg(long, value_name = "SHARE", default_value_t = 0.0)]
+    #[arg(long, value_name = "SHARE", default_value_t = 0.0, value_parser = share)]
     equivocate: f64,
     /// The same seed makes the same bids
     #[arg(long, default_value_t = 0)]
@@ -37,9 +37,14 @@ pub struct Arguments {
 pub fn run(
     Arguments { file, out, rounds, auctions, members, slots, equivocate, seed }: Arguments,
 ) -> Result<()> {
+    ensure!(
+        !out.join("workload.json").exists(),
+        "{} holds a workload already; give --out a new folder",
+        out.display()
+    );
     let plan = Arbitrary { rounds, auctions, members, slots, equivocate, seed, ..Arbitrary::default() };
     let workload = plan.generate(&RuleFile::read(&file)?.central()?.interface);
     workload.write(&out)?;
     let (bids, auctions) = (workload.rows.len(), workload.auctions.len());
-    crate::print(format_args!("{} has {bids} bids for {auctions} auctions\n", out.display()))
+    crate::print_line(format_args!("{} has {bids} bids for {auctions} auctions", out.display()))
 }

@@ -1,5 +1,5 @@
 use crate::files;
-use std::{io::Write, path::PathBuf};
+use std::path::PathBuf;
 
 /// Make an identity key for an operator, an administrator or a bidder
 ///
@@ -19,5 +19,5 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         Some(path) => files::create_key(&path)?,
         None => files::read_key(&arguments.show.unwrap_or_default())?,
     };
-    Ok(writeln!(std::io::stdout(), "{}", key.public())?)
+    crate::print_line(key.public())
 }

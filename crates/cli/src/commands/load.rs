@@ -1,5 +1,4 @@
-use super::run::seconds;
-use crate::{access, deployment::Compilation, files};
+use crate::{access, deployment::Compilation, files, values::seconds};
 use anyhow::{Context, Result, anyhow, ensure};
 use bulkhead_client::Admin;
 use bulkhead_harness::{
@@ -39,22 +38,25 @@ pub struct Arguments {
     /// How long each round takes bids
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]
     window: Duration,
+    /// How many rounds
     #[arg(long, value_name = "N", default_value_t = 1)]
     rounds: u64,
-    /// In each round
+    /// How many auctions in each round
     #[arg(long, value_name = "N", default_value_t = Tidewater::default().auctions)]
     auctions: u32,
-    /// The mean for one auction
+    /// The mean number of bids in an auction
     #[arg(long, value_name = "N", default_value_t = Tidewater::default().bids)]
     bids: u32,
+    /// How many carriers
     #[arg(long, value_name = "N", default_value_t = Tidewater::default().carriers)]
     carriers: u32,
-    /// Each party takes about ten open files
+    /// How many shippers. Each party takes about ten open files
     #[arg(long, value_name = "N", default_value_t = Tidewater::default().shippers)]
     shippers: u32,
     /// The moments in a round at which a party may send
     #[arg(long, value_name = "N", default_value_t = Tidewater::default().sheets)]
     sheets: u32,
+    /// The same seed makes the same bids
     #[arg(long, default_value_t = 0)]
     seed: u64,
     /// Sign and send every bid as a sheet of its own

@@ -1,4 +1,30 @@
 //! One file for each subcommand. The documentation of its `Arguments` is its `--help`.
+//! The public ones are those that `bulkhead-lab` offers too.
+
+mod admin;
+mod agent;
+mod audit;
+mod bidder;
+mod check;
+mod compile;
+mod completions;
+mod configure;
+pub mod control;
+mod demo;
+mod drain;
+mod eval;
+mod evidence;
+mod explain;
+mod generate;
+pub mod keygen;
+mod load;
+mod lsp;
+mod merge;
+mod renew;
+pub mod run;
+mod status;
+mod up;
+pub mod worker;
 
 macro_rules! subcommands {
     ($($variant:ident => $module:ident,)*) => {
@@ -16,40 +42,6 @@ macro_rules! subcommands {
         }
     };
 }
-
-// For the author of a rule.
-pub mod check;
-pub mod compile;
-pub mod explain;
-pub mod lsp;
-
-// For trying a rule on one machine.
-pub mod audit;
-pub mod demo;
-pub mod eval;
-pub mod generate;
-pub mod load;
-pub mod merge;
-pub mod run;
-pub mod up;
-
-// For a bidder.
-pub mod agent;
-pub mod bidder;
-
-// For an operator.
-pub mod admin;
-pub mod configure;
-pub mod control;
-pub mod drain;
-pub mod evidence;
-pub mod keygen;
-pub mod renew;
-pub mod status;
-pub mod worker;
-
-// For the shell.
-pub mod completions;
 
 subcommands! {
     // For the author of a rule.

@@ -1,7 +1,6 @@
-use super::status::Operators;
+use crate::access::Operators;
 use anyhow::Result;
 use bulkhead_protocol::admin::Request;
-use std::io::Write;
 
 /// Call for new seeds now, without waiting for the epoch to end
 ///
@@ -21,7 +20,7 @@ pub fn run(Arguments { operators }: Arguments) -> Result<()> {
     for (operator, _) in
         operators.ask(&Request::Renew { epoch })?.iter().filter(|(_, answer)| answer.is_some())
     {
-        writeln!(std::io::stdout(), "{operator} calls for epoch {epoch}")?;
+        crate::print_line(format!("{operator} calls for epoch {epoch}"))?;
     }
     Ok(())
 }

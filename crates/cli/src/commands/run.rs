@@ -1,5 +1,9 @@
-use crate::deployment::{Compilation, Rule};
-use crate::{access, files};
+use crate::{
+    access,
+    deployment::{Compilation, Rule},
+    files, tables,
+    values::seconds,
+};
 use anyhow::Result;
 use bulkhead_harness::{
     local::{self, Launcher},
@@ -8,7 +12,6 @@ use bulkhead_harness::{
 use bulkhead_protocol::{genesis::Cluster, operator::Policy};
 use bulkhead_workload::Workload;
 use std::{
-    io::Write,
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -51,17 +54,11 @@ pub struct Options {
     /// Precompute nothing before the close
     #[arg(long, conflicts_with = "cluster")]
     pub cold: bool,
-    #[command(flatten)]
-    pub compilation: Compilation,
     /// Give up when any one step is overdue by this much
     #[arg(long, value_name = "SECONDS", default_value = "600", value_parser = seconds)]
     pub patience: Duration,
-}
-
-pub fn seconds(text: &str) -> Result<Duration, String> {
-    const YEAR: f64 = 365.0 * 24.0 * 3600.0;
-    let seconds = text.parse().ok().filter(|seconds| (0.001..=YEAR).contains(seconds));
-    seconds.map(Duration::from_secs_f64).ok_or_else(|| "expected a positive number of seconds".into())
+    #[command(flatten)]
+    pub compilation: Compilation,
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
@@ -72,9 +69,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
 pub fn run_with(arguments: Arguments, launcher: Launcher, director: &dyn Director) -> Result<()> {
     let Arguments { file, workload, out, options } = arguments;
     let rule = options.compilation.compile_file(&file)?;
-    let workload = Workload::read(&workload, rule.interface())?;
+    let workload = tables::read_workload(&workload, rule.interface())?;
     let Finished { report, .. } = options.plan(&rule, workload, &out, launcher)?.run(director)?;
-    Ok(writeln!(std::io::stdout(), "{report}")?)
+    crate::print_line(report)
 }
 
 impl Options {

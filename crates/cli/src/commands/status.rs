@@ -1,19 +1,10 @@
-use super::run::seconds;
-use crate::{access, files};
-use anyhow::{Result, bail, ensure};
-use bulkhead_client::Admin;
-use bulkhead_host::{Runtime, Threads};
-use bulkhead_primitives::{OperatorId, Time};
-use bulkhead_protocol::{
-    admin::{DeploymentStatus, PeerStatus, Phase, Request, Status, WorkerStatus},
-    genesis::Cluster,
-};
+use crate::access::Operators;
+use anyhow::{Result, bail};
+use bulkhead_primitives::Time;
+use bulkhead_protocol::admin::{DeploymentStatus, PeerStatus, Phase, Request, Status, WorkerStatus};
 use std::{
-    collections::BTreeMap,
     fmt::Display,
     io::{self, Write},
-    path::PathBuf,
-    time::Duration,
 };
 
 /// Show how operators are doing: peers, rounds, workers, triples and named cheaters
@@ -28,36 +19,6 @@ pub struct Arguments {
     json: bool,
 }
 
-/// The operators that a command is for.
-#[derive(Debug, clap::Args)]
-pub struct Operators {
-    /// The cluster's cluster.toml
-    #[arg(long, value_name = "FILE", env = "BULKHEAD_CLUSTER")]
-    cluster: PathBuf,
-    #[command(flatten)]
-    admins: access::AdminKeys,
-    /// How long to wait for an answer
-    #[arg(long, value_name = "SECONDS", default_value = "2", value_parser = seconds)]
-    patience: Duration,
-}
-
-impl Operators {
-    /// Sends a request that is answered with a status. Gives `None` for each operator that does not answer.
-    pub fn ask(&self, request: &Request) -> Result<BTreeMap<OperatorId, Option<Status>>> {
-        let cluster: Cluster = files::read_toml(&self.cluster)?;
-        let keys = self.admins.read(&self.cluster, &cluster)?;
-        let asked: Vec<_> = keys.keys().copied().collect();
-        let runtime = Runtime::new(Threads { light: 1, heavy: 1 })?;
-        let admin = Admin::new(&runtime.host_without_disk(), &cluster, keys)?;
-        let mut answers = runtime.block_on(admin.survey(request, asked.len(), self.patience));
-        ensure!(
-            !answers.is_empty(),
-            "no operator answers; is its control node up, and is this its administrator's key?"
-        );
-        Ok(asked.into_iter().map(|operator| (operator, answers.remove(&operator))).collect())
-    }
-}
-
 pub fn run(arguments: Arguments) -> Result<()> {
     let statuses = arguments.operators.ask(&Request::Status)?;
     let now = Time::default() + std::time::UNIX_EPOCH.elapsed()?;
@@ -67,7 +28,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
             Some(status) if arguments.json => writeln!(out, "{}", serde_json::to_string(status)?)?,
             Some(status) => writeln!(out, "{operator}: {}", describe(status, now).join("\n  "))?,
             None if arguments.json => {}
-            None => writeln!(out, "{operator}: no answer")?,
+            None => writeln!(out, "{operator}: no answer; it is down, or has another administrator")?,
         }
     }
     let is_ready =
@@ -155,7 +116,7 @@ fn deployment(
     now: Time,
 ) -> String {
     let state = match closes.map(|unix_micros| Time { unix_micros }) {
-        None => "is closed by hand".into(),
+        None => "is open until `admin close`".into(),
         Some(close) if close > now => format!("closes in {} s", close.since(now).as_secs()),
         Some(close) => format!("has been waiting for seals for {} s", now.since(close).as_secs()),
     };

@@ -1,8 +1,10 @@
-use super::{admin, run::seconds};
 use crate::{
     access::ADMIN_KEY,
-    deployment::{Compilation, Rule},
-    files, home,
+    deployment::{Compilation, QUOTA_BYTES, Rule},
+    files, home, print_line,
+    supervisor::keep_running,
+    tables,
+    values::{committee, seconds},
 };
 use anyhow::{Context, Result, ensure};
 use bulkhead_client::Admin;
@@ -15,7 +17,7 @@ use bulkhead_protocol::{
     operator::Policy,
 };
 use bulkhead_workload::Listing;
-use std::{convert::Infallible, fs, io::Write, path::PathBuf, time::Duration};
+use std::{convert::Infallible, path::PathBuf, time::Duration};
 
 const GLANCE: Duration = Duration::from_millis(500);
 
@@ -52,22 +54,17 @@ pub struct Arguments {
     compilation: Compilation,
 }
 
-fn committee(text: &str) -> Result<Committee, &'static str> {
-    text.parse().ok().and_then(Committee::of_size).ok_or("a cluster has 4 or 7 operators")
-}
-
 pub fn run(arguments: Arguments) -> Result<()> {
     let rule = arguments.file.as_ref().map(|file| arguments.compilation.compile_file(file)).transpose()?;
     let auctions = match (&rule, &arguments.auctions) {
-        (Some(rule), Some(file)) => admin::read_auctions(file, rule.interface(), 0)?,
+        (Some(rule), Some(file)) => tables::read_auctions(file, rule.interface(), 0)?,
         (Some(rule), None) if rule.interface().parameters.is_empty() => {
             vec![Listing { round: 0, auction: 0, parameters: Vec::new() }]
         }
         _ => Vec::new(),
     };
     let key = files::read_or_create_key(&arguments.dir.join(ADMIN_KEY))?;
-    let lock = fs::File::open(&arguments.dir)?;
-    lock.try_lock().with_context(|| format!("the cluster in {} is up already", arguments.dir.display()))?;
+    let _lock = files::lock(&arguments.dir).context("is this cluster up already?")?;
 
     let runtime = Runtime::new(Threads { light: 1, heavy: 1 })?;
     let host = runtime.host_without_disk();
@@ -93,17 +90,6 @@ pub fn run(arguments: Arguments) -> Result<()> {
     })
 }
 
-/// Starts again any node that ends.
-pub async fn keep_running(host: &Host, local: &LocalCluster) -> Result<Infallible> {
-    loop {
-        host.sleep(GLANCE * 2).await;
-        for (node, obituary) in local.check() {
-            eprintln!("{obituary}\nStarting it again.");
-            local.start(node)?;
-        }
-    }
-}
-
 impl Arguments {
     async fn serve(
         &self,
@@ -116,7 +102,7 @@ impl Arguments {
         eprintln!("Starting {} processes; their logs are in {}.", local.nodes().len(), self.dir.display());
         admin.until(admin.committee().quorum(), |status| (status.phase == Phase::Ready).then_some(())).await;
         let announce =
-            || writeln!(std::io::stdout(), "The cluster is up: {}", local.layout().cluster_file().display());
+            || print_line(format!("The cluster is up: {}", local.layout().cluster_file().display()));
         let Some(rule) = rule else {
             announce()?;
             return std::future::pending().await;
@@ -138,7 +124,8 @@ impl Arguments {
     /// All of this may have been done before, in which case it changes nothing but the clock.
     async fn deploy(&self, host: &Host, admin: &Admin, rule: &Rule) -> Result<DeploymentId> {
         let (interface, name) = (rule.interface(), &rule.interface().name);
-        ensure!(interface.committee == admin.committee(), "the program is for another number of operators");
+        let (wanted, size) = (interface.committee.size(), admin.committee().size());
+        ensure!(wanted == size, "the program is for {wanted} operators, and this cluster has {size}");
         let program =
             self.compilation.describe(name, rule, crate::access::most_workers(admin.cluster())).into();
         let deployed = admin.change(Change::Deploy { program, schedule: Schedule::BY_HAND }).await;
@@ -149,9 +136,8 @@ impl Arguments {
         for (role, declared) in (0..).zip(&interface.roles) {
             for number in 0..if declared.family { self.members.into() } else { 1 } {
                 let party = Party { number, role };
-                let folder = self.dir.join("bidders").join(interface.party_name(party));
-                let key = home::create(&folder, admin.cluster(), name)?;
-                bidders.push(Bidder { party, key, quota_bytes: admin::QUOTA_BYTES });
+                let key = home::create(&home::within(&self.dir, interface, party), admin.cluster(), name)?;
+                bidders.push(Bidder { party, key, quota_bytes: QUOTA_BYTES });
             }
         }
         let admitted = admin.change(Change::Admit { deployment, bidders }).await;

@@ -7,7 +7,7 @@ use bulkhead_worker::{Config, Health};
 use std::path::PathBuf;
 use tokio::sync::watch;
 
-/// Runs one of an operator's workers.
+/// Run one of an operator's workers.
 ///
 /// It takes bids, and clears the shards that its control node gives it. It may be stopped at any moment, and
 /// started again on a disk that is current, old or empty. It stops on SIGTERM.

@@ -10,7 +10,7 @@ use std::{
     fs,
     io::{BufRead, BufReader, Read, Write},
     net::TcpStream,
-    os::unix::fs::PermissionsExt,
+    os::unix::{fs::PermissionsExt, net::UnixStream},
     path::{Path, PathBuf},
     process::{Command, Stdio},
     thread,
@@ -133,7 +133,9 @@ fn only_its_owner_can_use_an_agent() {
     fs::write(&cluster, (0..4).map(operator).collect::<String>()).unwrap();
     bulkhead("bidder {} init --cluster {} --deployment lane", &[&home.path(), &cluster]).succeeds();
     let running = serve(&mut bulkhead("agent {}", &[&home.path()]));
-    assert_eq!(fs::metadata(home.path().join("agent.header")).unwrap().permissions().mode() & 0o077, 0);
+    for name in ["agent.header", "agent.sock"] {
+        assert_eq!(fs::metadata(home.path().join(name)).unwrap().permissions().mode() & 0o077, 0);
+    }
 
     let (owner, host, token) = (agent.owner(), agent.host(), agent.file("agent.header"));
     let status = |headers: String| agent.ask_with("GET /v1/status", &headers, "").0;
@@ -153,8 +155,11 @@ fn only_its_owner_can_use_an_agent() {
     }
     agent.until("/v1/status", |status| status["cluster"] == "unreachable");
 
+    // It is killed. Its socket then leads nowhere, until it is started again.
     drop(running);
+    assert!(UnixStream::connect(home.path().join("agent.sock")).is_err());
     let _running = serve(&mut bulkhead("agent {}", &[&home.path()]));
+    UnixStream::connect(home.path().join("agent.sock")).unwrap();
     assert_eq!(status(format!("Host: {}\r\n{token}", agent.host())), 401);
 }
 

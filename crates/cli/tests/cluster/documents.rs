@@ -1,10 +1,13 @@
-//! The documents for a rule's author, followed to the letter.
+//! The documents, followed to the letter.
 
-use crate::{Turn, bulkhead};
+use crate::{Expect, Running, Turn, bulkhead, example};
 use bulkhead_compiler::{Options, compile};
-use std::{fs, path::Path};
+use clap::CommandFactory;
+use std::{fs, path::Path, process::Command};
 
 const TUTORIAL: &str = include_str!("../../../../docs/tutorial.md");
+const RUNNING: &str = include_str!("../../../../docs/running.md");
+const EXAMPLES: &str = include_str!("../../../../examples/README.md");
 const REFERENCE: &str = include_str!("../../../../docs/language.md");
 
 /// Each fenced block's kind, the file that it names if any, and its text.
@@ -83,4 +86,51 @@ fn the_reference_lists_the_whole_library() {
 fn the_readme_shows_lane_as_it_is() {
     let (_, _, shown) = blocks(include_str!("../../../../README.md")).next().unwrap();
     assert!(include_str!("../../../../examples/lane.bh").ends_with(shown));
+}
+
+/// The commands that are set in by four spaces, up to the first heading.
+fn indented(page: &str) -> impl Iterator<Item = &str> {
+    page.lines().take_while(|line| !line.starts_with("## ")).filter_map(|line| line.strip_prefix("    "))
+}
+
+/// As typed in a folder that has the repository's examples.
+fn typed(folder: &Path, line: &str) -> Command {
+    std::os::unix::fs::symlink(example("lane").with_file_name(""), folder.join("examples")).ok();
+    let mut shell = Command::new("sh");
+    shell.args(["-c", &line.replacen("bulkhead", "exec \"$0\"", 1), env!("CARGO_BIN_EXE_bulkhead")]);
+    shell.current_dir(folder);
+    shell
+}
+
+#[test]
+fn bidding_by_hand_works() {
+    let (_turn, folder) = (Turn::take(), tempfile::tempdir().unwrap());
+    let (mut cluster, mut printed) = (None, String::new());
+    for line in indented(RUNNING.split_once("## Bidding by hand").unwrap().1) {
+        match line.starts_with("bulkhead up") {
+            true => cluster = Some(Running::up(typed(folder.path(), line))),
+            false => printed = typed(folder.path(), line).succeeds(),
+        }
+    }
+    assert!(cluster.is_some() && printed.contains(r#""winner":"carrier-0""#), "{printed}");
+}
+
+#[test]
+fn an_example_runs_on_made_up_bids_that_replace_no_others() {
+    let (_turn, folder) = (Turn::take(), tempfile::tempdir().unwrap());
+    let printed: String = indented(EXAMPLES).map(|line| typed(folder.path(), line).succeeds()).collect();
+    assert!(printed.contains("auctions cleared"), "{printed}");
+    let generate = indented(EXAMPLES).next().unwrap();
+    assert!(typed(folder.path(), generate).fails().contains("holds a workload already"));
+}
+
+#[test]
+fn every_argument_has_help() {
+    let mut commands = vec![bulkhead::Arguments::command()];
+    while let Some(command) = commands.pop() {
+        for argument in command.get_arguments() {
+            assert!(argument.get_help().is_some(), "{} of {}", argument.get_id(), command.get_name());
+        }
+        commands.extend(command.get_subcommands().cloned());
+    }
 }

@@ -52,6 +52,15 @@ fn a_bid_saved_before_the_whole_cluster_restarts_still_wins() {
     }
     as_party("carrier-2", "withdraw offers 0").succeeds();
     assert!(as_party("shipper-1", &offer(1)).fails().contains("may not give"));
+    let with_file = |text: &str, mut command: Command| {
+        fs::write(dir.join("slip.csv"), text).unwrap();
+        command.arg(dir.join("slip.csv")).fails()
+    };
+    let upload = |text| with_file(text, as_party("carrier-0", "upload offers"));
+    assert!(upload("auction\n0\n").contains("lacks `linehaul`"));
+    assert!(upload("auction,linehaul,fuel,transit\n\n0,1,1,256\n").contains("line 3: in `transit`"));
+    let list = bulkhead("admin list lane --cluster {}", &[&cluster]);
+    assert!(with_file("auction,shipper,miles\n2,shipper-0,1\n", list).contains("needs an auction 1"));
     drop(first);
 
     let _second = up();

@@ -114,10 +114,6 @@ impl Deployment {
         self.epochs.range(..=round).next_back().map_or(0, |(_, epoch)| *epoch)
     }
 
-    pub fn is_retired(&self) -> bool {
-        self.retired
-    }
-
     pub fn admission(&self, party: Party) -> Option<&Admission> {
         self.admissions.get(&party)
     }

@@ -1,0 +1,60 @@
+//! The CSV files that commands read, and what they say of the rows that are wrong.
+
+use anyhow::{Context, Result, anyhow, ensure};
+use bulkhead_language::interface::{Interface, Shape};
+use bulkhead_workload::{
+    Listing, Workload,
+    table::{self, Bid, Rows},
+};
+use std::{fs, path::Path};
+
+/// Each with its line.
+pub fn read_bids(file: &Path, shape: &Shape) -> Result<Vec<(usize, Bid)>> {
+    read(file, |text| table::bids(text, shape))
+}
+
+/// In order of round and number.
+pub fn read_auctions(file: &Path, interface: &Interface, round: u64) -> Result<Vec<Listing>> {
+    let rows = read(file, |text| table::auctions(text, interface, round))?;
+    let mut auctions: Vec<_> = rows.into_iter().map(|(_, listing)| listing).collect();
+    auctions.sort_by_key(|listing| (listing.round, listing.auction));
+    Ok(auctions)
+}
+
+/// A workload may hold rows that operators must refuse, to test that they do. More often such a row is a slip.
+pub fn read_workload(folder: &Path, interface: &Interface) -> Result<Workload> {
+    let workload = Workload::read(folder, interface)?;
+    let mut refused = workload.rows.iter().filter(|row| {
+        let parameters = &workload.listings(row.round)[row.auction as usize].parameters;
+        !interface.may_give(&interface.inputs[row.input], row.party, row.slot, parameters)
+    });
+    if let Some(row) = refused.next() {
+        eprintln!(
+            "warning: {} may not give `{}` in slot {} of auction {}, round {}. Such rows do not count: {} in all",
+            interface.party_name(row.party),
+            interface.inputs[row.input].name,
+            row.slot,
+            row.auction,
+            row.round,
+            refused.count() + 1,
+        );
+    }
+    Ok(workload)
+}
+
+pub fn complaint(file: &Path, line: usize, problem: &str) -> String {
+    format!("{}, line {line}: {problem}", file.display())
+}
+
+fn read<T>(file: &Path, parse: impl FnOnce(&[u8]) -> Result<Rows<T>, String>) -> Result<Vec<(usize, T)>> {
+    let text = fs::read(file).with_context(|| format!("cannot read {}", file.display()))?;
+    let (mut rows, mut complaints) = (Vec::new(), Vec::new());
+    for (line, row) in parse(&text).map_err(|problem| anyhow!("{}: {problem}", file.display()))? {
+        match row {
+            Ok(row) => rows.push((line, row)),
+            Err(problem) => complaints.push(complaint(file, line, &problem)),
+        }
+    }
+    ensure!(complaints.is_empty(), "nothing was sent:\n{}", complaints.join("\n"));
+    Ok(rows)
+}
