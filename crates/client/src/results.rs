@@ -103,8 +103,11 @@ impl Client {
             indices.push(self.program().shard_of(self.party().number));
         }
         let gather = |index| {
-            let (opener, also, (cleared, opened, lacking)) =
-                (opener.clone(), focus.also.clone(), Default::default());
+            let mut also = focus.also.clone();
+            if let Interest::These(auctions) = &mut also {
+                auctions.retain(|auction| self.program().shard_of(*auction) == index);
+            }
+            let (opener, (cleared, opened, lacking)) = (opener.clone(), Default::default());
             self.0
                 .host
                 .spawn(Gathering { opener, shard: window.shard(index), also, cleared, opened, lacking }.run())

@@ -9,6 +9,7 @@ use std::{
     io,
     sync::{Arc, atomic::Ordering},
     task::Poll,
+    time::Duration,
 };
 use tokio::sync::Notify;
 
@@ -31,6 +32,9 @@ struct Queue {
     frames: Vec<Bytes>,
     bytes: usize,
     closed: bool,
+    /// The next write waits until it has this many frames, or the first has waited this long.
+    gathering: (usize, Duration),
+    spacing: Duration,
 }
 
 enum Refusal {
@@ -63,6 +67,18 @@ impl Sender {
         }
     }
 
+    /// Says that so many frames are about to come, so that they share a write, and most likely a packet.
+    /// No frame waits longer than `patience` for the rest.
+    pub fn expect(&self, frames: usize, patience: Duration) {
+        let mut queue = self.0.queue.lock();
+        queue.gathering = (queue.gathering.0.max(queue.frames.len()) + frames, patience);
+    }
+
+    /// Keeps writes at least this far apart. A frame that comes alone does not wait.
+    pub fn space_writes(&self, spacing: Duration) {
+        self.0.queue.lock().spacing = spacing;
+    }
+
     /// Whether the two are ends of one link.
     pub fn is_same(&self, other: &Self) -> bool {
         Arc::ptr_eq(&self.0, &other.0)
@@ -92,8 +108,9 @@ impl Sender {
         }
         queue.bytes = bytes;
         queue.frames.push(frame);
+        let is_gathered = queue.frames.len() == queue.gathering.0;
         drop(queue);
-        if was_empty {
+        if was_empty || is_gathered {
             self.0.filled.wake();
         }
         Ok(())
@@ -102,7 +119,7 @@ impl Sender {
     /// Empties the queue.
     pub(crate) fn take(&self) -> Vec<Bytes> {
         let mut queue = self.0.queue.lock();
-        queue.bytes = 0;
+        (queue.bytes, queue.gathering.0) = (0, 0);
         let frames = std::mem::take(&mut queue.frames);
         drop(queue);
         self.0.drained.notify_waiters();
@@ -119,15 +136,24 @@ impl Sender {
         }
     }
 
+    /// For the one task that writes.
+    async fn holding(&self, frames: impl Fn(&Queue) -> usize) {
+        poll_fn(|context| {
+            self.0.filled.register(context.waker());
+            let queue = self.0.queue.lock();
+            if queue.frames.len() < frames(&queue) && !queue.closed { Poll::Pending } else { Poll::Ready(()) }
+        })
+        .await
+    }
+
     /// Writes all that is queued, in as few writes as it can, until the queue is closed and empty.
     pub(crate) async fn drain_into(&self, writer: &mut dyn Writer, host: &Host) -> io::Result<()> {
         loop {
-            poll_fn(|context| {
-                self.0.filled.register(context.waker());
-                let queue = self.0.queue.lock();
-                if queue.frames.is_empty() && !queue.closed { Poll::Pending } else { Poll::Ready(()) }
-            })
-            .await;
+            self.holding(|_| 1).await;
+            let (expected, patience) = self.0.queue.lock().gathering;
+            if expected > 1 {
+                host.timeout(patience, self.holding(|queue| queue.gathering.0)).await;
+            }
             let frames = self.take();
             if frames.is_empty() {
                 return Ok(());
@@ -135,6 +161,10 @@ impl Sender {
             let bytes: usize = frames.iter().map(Bytes::len).sum();
             writer.write(frames).await?;
             host.0.sent_bytes.fetch_add(bytes as u64, Ordering::Relaxed);
+            let spacing = self.0.queue.lock().spacing;
+            if !spacing.is_zero() {
+                host.sleep(spacing).await;
+            }
         }
     }
 }

@@ -116,6 +116,31 @@ fn a_peer_that_does_not_read_fills_only_its_own_queue() {
 }
 
 #[test]
+fn frames_wait_for_those_that_are_expected_and_for_their_spacing_but_no_longer() {
+    Simulation::new(0).run(|world| async move {
+        let host = world.host();
+        let mut listener = host.listen("near:1", &key(0)).await.unwrap();
+        let far = host.connect("near:1", &key(1), key(0).public(), LIMITS).await.unwrap();
+        let mut near = listener.accept().await.admit(LIMITS);
+        let mut heard_after = async |frames, wait| {
+            (0..frames).for_each(|_| assert!(far.sender.send("frame".into())));
+            let (mut heard, end) = (0, host.now() + wait);
+            while host.timeout(end.since(host.now()), near.receiver.recv()).await.is_some() {
+                heard += 1;
+            }
+            heard
+        };
+        far.sender.expect(3, 10 * SECOND);
+        assert_eq!([heard_after(2, SECOND).await, heard_after(1, SECOND).await], [0, 3]);
+        far.sender.expect(3, 10 * SECOND);
+        assert_eq!([heard_after(1, 9 * SECOND).await, heard_after(0, 2 * SECOND).await], [0, 1]);
+        far.sender.space_writes(10 * SECOND);
+        assert_eq!([heard_after(1, SECOND).await, heard_after(2, 8 * SECOND).await], [1, 0]);
+        assert_eq!(heard_after(0, 2 * SECOND).await, 2);
+    });
+}
+
+#[test]
 fn aborting_a_commonware_task_aborts_those_below_it_and_dropping_its_handle_does_not() {
     Simulation::new(0).run(|world| async move {
         let (alive, mut deaths) = mpsc::unbounded::<()>();

@@ -5,8 +5,8 @@
 
 use super::{Account, GREETING_BYTES, GREETING_TIME, Gateway, account::Outlet};
 use crate::{view::View, worker::Worker};
-use bulkhead_host::{Incoming, Limits, Link};
-use bulkhead_primitives::{AuctionId, Party, PublicKey, Shard, Window, codec};
+use bulkhead_host::{Incoming, Limits, Link, Sender};
+use bulkhead_primitives::{AuctionId, PublicKey, Shard, Window, codec};
 use bulkhead_protocol::{
     bidder::{Calendar, Interest, MAX_REQUEST_BYTES, Reply, Request, Welcome},
     ledger::{Deployment, Stand},
@@ -42,7 +42,7 @@ pub async fn attend(gateway: Arc<Gateway>, incoming: Incoming) {
         }
         match codec::decode(&frame) {
             Ok(Request::Hello { .. }) => answer(&welcome),
-            Ok(Request::Submit(sheets)) => submit(&gateway, &account, sheets).await,
+            Ok(Request::Submit(sheets)) => submit(&gateway, &account, &link.sender, sheets).await,
             Ok(request) => match shard_of(&request) {
                 Some(shard) => ask(&gateway, &account, shard, request),
                 None => fact(&worker.view(), &account, request).iter().for_each(answer),
@@ -94,9 +94,7 @@ fn fact(view: &View, account: &Account, request: Request) -> Option<Reply> {
             let stand = deployment.stand(Window { deployment: deployment.id, round, stage: 0 });
             // A bidder that has been away for long still needs the epoch, to decrypt its results.
             (stand != Stand::Future).then(|| {
-                // Looking through the listing is work, however little it finds.
-                account.charge(deployment.auctions(round).len());
-                let auctions = auctions(deployment, round, &which, account.party);
+                let auctions = auctions(deployment, round, &which, account);
                 Reply::Auctions { round, which, epoch: deployment.epoch_of(round), auctions }
             })
         }
@@ -104,13 +102,26 @@ fn fact(view: &View, account: &Account, request: Request) -> Option<Reply> {
     }
 }
 
-fn auctions(deployment: &Deployment, round: u64, which: &Interest, me: Party) -> Vec<(AuctionId, Vec<u64>)> {
-    let is_wanted = |(auction, parameters): &(AuctionId, &Vec<u64>)| match which {
-        Interest::All => true,
-        Interest::NamingMe => deployment.program.form.parties(parameters).any(|party| party == me),
-        Interest::These(these) => these.binary_search(auction).is_ok(),
+/// Auctions that are asked for by number cost nothing for the size of the round.
+fn auctions(
+    deployment: &Deployment,
+    round: u64,
+    which: &Interest,
+    asker: &Account,
+) -> Vec<(AuctionId, Vec<u64>)> {
+    let listing = deployment.auctions(round);
+    if let Interest::These(these) = which {
+        let is_rising = these.is_sorted_by(|earlier, later| earlier < later);
+        let find = |auction: &AuctionId| Some((*auction, listing.get(*auction as usize)?.clone()));
+        return these.iter().filter(|_| is_rising).filter_map(find).collect();
+    }
+    // Looking through the listing is work, however little it finds.
+    asker.charge(listing.len());
+    let is_wanted = |(_, parameters): &(AuctionId, &Vec<u64>)| {
+        *which == Interest::All
+            || deployment.program.form.parties(parameters).any(|party| party == asker.party)
     };
-    let wanted = (0..).zip(deployment.auctions(round)).filter(is_wanted);
+    let wanted = (0..).zip(listing).filter(is_wanted);
     wanted.map(|(auction, parameters)| (auction, parameters.clone())).collect()
 }
 
@@ -134,7 +145,7 @@ fn ask(gateway: &Arc<Gateway>, account: &Arc<Account>, shard: Shard, request: Re
     }
 }
 
-async fn submit(gateway: &Arc<Gateway>, account: &Arc<Account>, sheets: Vec<Sheet>) {
+async fn submit(gateway: &Arc<Gateway>, account: &Arc<Account>, link: &Sender, sheets: Vec<Sheet>) {
     let worker = &gateway.worker;
     let view = worker.view();
     let program = &view.deployment(account.deployment).program;
@@ -153,6 +164,9 @@ async fn submit(gateway: &Arc<Gateway>, account: &Arc<Account>, sheets: Vec<Shee
         piles.entry(pile).or_default().push(sheet);
     }
     drop(view);
+    if piles.len() > 1 {
+        link.expect(piles.len(), gateway.siblings.spread());
+    }
     for (pile, sheets) in piles {
         match pile.map(|shard| (shard, worker.post(account.deployment, shard.index))) {
             Ok((shard, Some(post))) => {

@@ -3,6 +3,9 @@
 //! A bidder keeps one link to each operator, and a worker one to each sibling, so neither grows as bidders
 //! times workers. Siblings trust each other to say whose request it is. Since all parties share a sibling's
 //! link, it never waits for any one of them: a request that would have to is dropped.
+//!
+//! A bidder's sheets scatter over the shards, and a packet costs about as much as checking a sheet. So the more
+//! siblings a worker has, the less often it writes to each, and its packets to all of them together stay few.
 
 use super::{Account, Gateway, account::Outlet, bidder::shard_of};
 use crate::wire::{Greeting, Relayed, SIBLING_LIMITS};
@@ -16,11 +19,28 @@ use parking_lot::Mutex;
 use std::{
     collections::BTreeMap,
     sync::{Arc, Weak},
+    time::Duration,
 };
+
+const SPACING_A_SIBLING: Duration = Duration::from_millis(1);
+const SPACING_MAX: Duration = Duration::from_millis(40);
+/// About how long a shard takes to check a sheet, sync it and sign for it.
+const RECEIPT_TIME: Duration = Duration::from_millis(15);
 
 /// The links that this worker has dialled, by address.
 #[derive(Default)]
 pub struct Siblings(Mutex<BTreeMap<String, (Sender, Task)>>);
+
+impl Siblings {
+    fn spacing(&self) -> Duration {
+        SPACING_MAX.min(SPACING_A_SIBLING * self.0.lock().len() as u32)
+    }
+
+    /// How far apart the receipts for sheets that were sent together may come back, when all is well.
+    pub fn spread(&self) -> Duration {
+        2 * self.spacing() + RECEIPT_TIME
+    }
+}
 
 impl Gateway {
     /// Whether the request is on its way.
@@ -30,7 +50,9 @@ impl Gateway {
         let Some(address) = route.filter(|address| *address != worker.config.address) else { return false };
         let relayed =
             Relayed { deployment: account.deployment, party: account.party, frame: codec::encode(request) };
-        self.sibling(address).send(codec::encode(&relayed))
+        let sibling = self.sibling(address);
+        sibling.space_writes(self.siblings.spacing());
+        sibling.send(codec::encode(&relayed))
     }
 
     fn sibling(self: &Arc<Self>, address: &str) -> Sender {
@@ -71,6 +93,7 @@ pub async fn attend(gateway: &Gateway, mut link: Link) {
         if account.debt().is_zero()
             && let Ok(request) = codec::decode(&frame)
         {
+            link.sender.space_writes(gateway.siblings.spacing());
             account.add_outlet(Outlet::Sibling(link.sender.clone()));
             account.charge_request(&frame);
             serve(gateway, &account, request).await;
