@@ -53,11 +53,6 @@ impl Inbox {
             None => std::future::pending().await,
         }
     }
-
-    /// An event that is already waiting.
-    pub fn try_recv(&mut self) -> Option<(OperatorId, Event)> {
-        self.0.try_recv().ok().map(|delivery| (delivery.from, delivery.event))
-    }
 }
 
 impl Mesh {

@@ -84,8 +84,4 @@ impl Tasks {
         }
         self.0.push(task);
     }
-
-    pub fn running(&self) -> usize {
-        self.0.iter().filter(|task| !task.is_finished()).count()
-    }
 }

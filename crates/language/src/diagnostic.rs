@@ -53,11 +53,6 @@ impl<'a> Source<'a> {
     pub fn excerpt(self, span: Span) -> &'a str {
         self.file(span.file).text.get(span.range()).unwrap_or("")
     }
-
-    /// The line on which a span starts, from 1.
-    pub fn line(self, span: Span) -> usize {
-        1 + self.excerpt(Span { start: 0, end: span.start, ..span }).matches('\n').count()
-    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -114,7 +109,7 @@ impl Diagnostic {
     }
 
     /// The error as a terminal shows it, without a final newline.
-    pub fn render(&self, source: Source, colour: bool) -> String {
+    fn render(&self, source: Source, colour: bool) -> String {
         let marks = || {
             let related = self.related.iter().map(|mark| (AnnotationKind::Context, mark));
             [(AnnotationKind::Primary, &self.primary)].into_iter().chain(related)

@@ -233,10 +233,6 @@ impl CheckedSheet {
     pub fn header_digest(&self) -> &Digest {
         &self.0.header_digest
     }
-
-    pub fn encode(&self) -> Bytes {
-        codec::encode(&self.0.sheet)
-    }
 }
 
 impl Deref for CheckedSheet {

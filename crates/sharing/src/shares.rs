@@ -24,10 +24,6 @@ impl Shares {
     pub fn words(&self) -> usize {
         self.planes[0].len()
     }
-
-    pub fn clear(&mut self) {
-        self.planes.iter_mut().for_each(Vec::clear);
-    }
 }
 
 /// Shares of a string of bytes: each plane has the layout of the secret itself.

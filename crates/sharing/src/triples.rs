@@ -143,7 +143,7 @@ impl Block {
     }
 
     /// The length of what [`Self::mask`] appends.
-    pub fn vector_bytes(&self, span: &Span) -> usize {
+    fn vector_bytes(&self, span: &Span) -> usize {
         assert!(span.first_triples + span.groups.len() <= self.name.shape.block_groups());
         2 * GROUP_BYTES * span.groups.len()
     }

@@ -159,10 +159,6 @@ pub async fn play_workload(setting: Play, workload: Arc<Workload>) -> Result<Out
 }
 
 impl Played {
-    pub fn admin(&self) -> &Admin {
-        &self.play.admin
-    }
-
     /// Ends the deployment, so that a cluster that goes on running does not clear its empty rounds for ever.
     pub async fn retire(&self) -> Result<()> {
         self.play.step("retiring the deployment", self.play.retire(self.deployment)).await

@@ -17,7 +17,7 @@ pub const LANE_DIGITS: usize = LANES.ilog2() as usize;
 /// A group has three lines, and a fourth of zeros is imagined.
 pub const LINE_DIGITS: usize = 2;
 
-pub fn halvings(shape: Shape) -> usize {
+fn halvings(shape: Shape) -> usize {
     LANE_DIGITS + LINE_DIGITS + shape.block_doublings()
 }
 
