@@ -60,7 +60,7 @@ impl Ticket {
 type Place = (Window, AuctionId, u8, u8);
 
 /// All that this party is known to have signed in the rounds that matter.
-pub(crate) struct Desk {
+pub(crate) struct Register {
     random: Rng,
     /// Each version in each place, with its sheet and its row there.
     signed: BTreeMap<Place, Vec<(Arc<Filled>, usize)>>,
@@ -93,7 +93,7 @@ struct Setting {
 #[derive(Default)]
 struct Signing {
     fresh: Vec<Arc<Filled>>,
-    carriers: BTreeMap<SheetId, Vec<usize>>,
+    orders_by_sheet: BTreeMap<SheetId, Vec<usize>>,
 }
 
 impl Client {
@@ -112,10 +112,10 @@ impl Client {
     /// [`Self::submit`] for auctions that have been seen listed waits for no operator.
     pub async fn take_stock(&self, window: Window) {
         self.get_ready(window.round, &[]).await;
-        let mut desk = self.0.desk.lock().await;
+        let mut register = self.0.register.lock().await;
         for shard in (0..self.program().shards).map(|index| window.shard(index)) {
-            if !desk.floors.contains_key(&shard) {
-                self.recover(shard, &mut desk).await;
+            if !register.floors.contains_key(&shard) {
+                self.recover(shard, &mut register).await;
             }
         }
     }
@@ -128,32 +128,37 @@ impl Client {
         let pad_keys = self.pad_keys(epoch).await.ok_or(Error::Expired(window))?;
         let setting = Setting { client: self.clone(), window, epoch, listing, pad_keys };
         let is_light = orders.len() <= LIGHT_ORDERS;
-        // Most of the work needs no desk, so calls may overlap in it.
+        // Most of the work needs no register, so calls may overlap in it.
         let draft = move || setting.draft_all(orders).map(|drafts| (setting, drafts));
         let (setting, drafts) = if is_light { draft() } else { self.0.host.compute(draft).await }?;
 
-        let mut desk = self.0.desk.clone().lock_owned().await;
+        let mut register = self.0.register.clone().lock_owned().await;
         for draft in drafts.iter().filter(|draft| draft.needs_version) {
             let shard = setting.shard_of(draft.row.bid.auction);
-            if !desk.floors.contains_key(&shard) {
-                self.recover(shard, &mut desk).await;
+            if !register.floors.contains_key(&shard) {
+                self.recover(shard, &mut register).await;
             }
         }
         let sign = move || {
-            let signing = setting.sign(drafts, &mut desk)?;
-            Ok(setting.client.post(window.round, signing, &mut desk))
+            let signing = setting.sign(drafts, &mut register)?;
+            Ok(setting.client.post(window.round, signing, &mut register))
         };
         if is_light { sign() } else { self.0.host.compute(sign).await }
     }
 
     /// Writes the sheets down, and has them sent once they are durable.
-    fn post(&self, round: u64, Signing { fresh, carriers }: Signing, desk: &mut Desk) -> Vec<Ticket> {
+    fn post(
+        &self,
+        round: u64,
+        Signing { fresh, orders_by_sheet }: Signing,
+        register: &mut Register,
+    ) -> Vec<Ticket> {
         for sheet in &fresh {
-            desk.remember(sheet);
+            register.remember(sheet);
             self.0.scribe.send(Errand::Note(round, Note::Sheet(sheet.clone()))).ok();
         }
         let (mut commands, mut tickets) = (vec![Command::Post(fresh)], Vec::new());
-        for (sheet, orders) in carriers {
+        for (sheet, orders) in orders_by_sheet {
             let (waiter, verdict) = oneshot::channel();
             commands.push(Command::Await(sheet, waiter));
             tickets.push(Ticket { sheet, orders, verdict });
@@ -168,11 +173,12 @@ impl Client {
     /// back the sheets that the operators hold under its own signature. Every saved sheet is with one of any
     /// quorum. A cheater may be hiding an unsaved one, to bring it out at the close. So versions also follow the
     /// clock, which puts them above that one; and jump at random, which keeps them off it if the clock was set back.
-    async fn recover(&self, shard: Shard, desk: &mut Desk) {
+    async fn recover(&self, shard: Shard, register: &mut Register) {
         let is_answer =
             move |reply: &Reply| matches!(reply, Reply::MySheets { shard: of, .. } if *of == shard);
         let mut inquiry = self.0.board.ask_all(&Request::MySheets { shard }, is_answer);
-        let mut known: BTreeSet<SheetId> = desk.in_window(shard.window).map(|(sheet, _)| sheet.id).collect();
+        let mut known: BTreeSet<SheetId> =
+            register.in_window(shard.window).map(|(sheet, _)| sheet.id).collect();
         let mut fresh = Vec::new();
         for _ in 0..self.committee().quorum() {
             let (operator, reply) = inquiry.next().await;
@@ -190,11 +196,12 @@ impl Client {
                 }
             }
         }
-        self.post(shard.window.round, Signing { fresh, carriers: BTreeMap::new() }, desk);
-        let highest = desk.in_window(shard.window).map(|(it, row)| it.sheet.header.bids[*row].version).max();
+        self.post(shard.window.round, Signing { fresh, orders_by_sheet: BTreeMap::new() }, register);
+        let highest =
+            register.in_window(shard.window).map(|(it, row)| it.sheet.header.bids[*row].version).max();
         let by_clock = self.0.host.now().unix_micros.saturating_mul(VERSIONS_A_MICROSECOND);
-        let jump = desk.random.random_range(1..=JUMP_MAX);
-        desk.floors.insert(shard, highest.unwrap_or(0).max(by_clock).saturating_add(jump));
+        let jump = register.random.random_range(1..=JUMP_MAX);
+        register.floors.insert(shard, highest.unwrap_or(0).max(by_clock).saturating_add(jump));
     }
 }
 
@@ -225,13 +232,13 @@ impl Setting {
         Ok(Draft { row: Row { bid, value, prepared, orders: vec![index] }, needs_version: version.is_none() })
     }
 
-    fn sign(&self, drafts: Vec<Draft>, desk: &mut Desk) -> Result<Signing, Error> {
+    fn sign(&self, drafts: Vec<Draft>, register: &mut Register) -> Result<Signing, Error> {
         let mut signing = Signing::default();
         let mut rows: BTreeMap<(AuctionId, u8, u8), Vec<Row>> = BTreeMap::new();
         for draft in drafts {
             let Bid { auction, input, slot, .. } = draft.row.bid;
             let neighbours = rows.entry((auction, input, slot)).or_insert_with(|| Vec::with_capacity(1));
-            self.take(draft, neighbours, desk, &mut signing)?;
+            self.take(draft, neighbours, register, &mut signing)?;
         }
 
         // Two bids with one place and version cannot share a sheet, so the second goes on another pile.
@@ -249,9 +256,9 @@ impl Setting {
         let rows_max = (MAX_SHEET_BYTES as usize / 2 / (heaviest + size_of::<Bid>())).max(1);
         for ((shard, _), mut pile) in piles {
             for rows in pile.chunks_mut(rows_max) {
-                let sheet = Arc::new(self.fill(self.window.shard(shard), rows, &mut desk.random));
+                let sheet = Arc::new(self.fill(self.window.shard(shard), rows, &mut register.random));
                 let orders = rows.iter().flat_map(|row| &row.orders);
-                signing.carriers.insert(sheet.id, orders.copied().collect());
+                signing.orders_by_sheet.insert(sheet.id, orders.copied().collect());
                 signing.fresh.push(sheet);
             }
         }
@@ -263,15 +270,16 @@ impl Setting {
         &self,
         draft: Draft,
         neighbours: &mut Vec<Row>,
-        desk: &Desk,
+        register: &Register,
         signing: &mut Signing,
     ) -> Result<(), Error> {
         let Draft { mut row, needs_version } = draft;
         let Bid { auction, input, slot, .. } = row.bid;
-        let earlier = desk.signed.get(&(self.window, auction, input, slot)).map_or(&[][..], Vec::as_slice);
+        let earlier =
+            register.signed.get(&(self.window, auction, input, slot)).map_or(&[][..], Vec::as_slice);
         if needs_version {
             let signed = earlier.iter().map(|(filled, place)| filled.sheet.header.bids[*place].version);
-            let floor = desk.floors.get(&self.shard_of(auction)).copied();
+            let floor = register.floors.get(&self.shard_of(auction)).copied();
             let highest = signed.chain(neighbours.iter().map(|other| other.bid.version)).chain(floor).max();
             let exhausted =
                 || Error::Orders(vec![(row.orders[0], "this slot has run out of versions".into())]);
@@ -281,7 +289,7 @@ impl Setting {
         if let Some((filled, _)) =
             earlier.iter().find(|(it, at)| is_same(&it.sheet.header.bids[*at], &it.values[*at]))
         {
-            signing.carriers.entry(filled.id).or_default().extend(row.orders);
+            signing.orders_by_sheet.entry(filled.id).or_default().extend(row.orders);
         } else if let Some(other) = neighbours.iter_mut().find(|other| is_same(&other.bid, &other.value)) {
             other.orders.extend(row.orders);
         } else {
@@ -328,7 +336,7 @@ impl Setting {
     }
 }
 
-impl Desk {
+impl Register {
     pub fn new(random: Rng) -> Self {
         Self { random, signed: BTreeMap::new(), floors: BTreeMap::new() }
     }

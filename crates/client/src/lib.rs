@@ -28,7 +28,7 @@ pub use facts::Listing;
 pub use observer::{Event, Observer};
 pub use results::{Ending, Focus, Opened, Published};
 
-use bidding::Desk;
+use bidding::Register;
 use bulkhead_engine::Engine;
 use bulkhead_host::{DiskError, Host, Task};
 use bulkhead_primitives::{Committee, Epoch, OperatorId, Party, Roster, SecretKey, Window, codec};
@@ -106,7 +106,7 @@ struct Shared {
     board: Arc<Switchboard<Reply>>,
     scribe: mpsc::UnboundedSender<Errand>,
     courier: mpsc::UnboundedSender<Command>,
-    desk: Arc<tokio::sync::Mutex<Desk>>,
+    register: Arc<tokio::sync::Mutex<Register>>,
     listings: Mutex<BTreeMap<u64, (Epoch, Listing)>>,
     pad_keys: Mutex<BTreeMap<Epoch, Arc<PadKeys>>>,
     /// The last head that was marked as read.
@@ -131,16 +131,17 @@ impl Client {
         let engine = engine_for(&host, &welcome.program, config.engine).await?;
 
         let reporter = Reporter { party: welcome.party, observer: config.observer };
-        let ((scribe, errands), (courier, commands)) = (mpsc::unbounded_channel(), mpsc::unbounded_channel());
-        let mut carrier =
-            Courier::new(host.clone(), roster.clone(), board.clone(), scribe.clone(), reporter.clone());
-        let mut desk = Desk::new(host.rng());
+        let ((to_scribe, errands), (to_courier, commands)) =
+            (mpsc::unbounded_channel(), mpsc::unbounded_channel());
+        let mut courier =
+            Courier::new(host.clone(), roster.clone(), board.clone(), to_scribe.clone(), reporter.clone());
+        let mut register = Register::new(host.rng());
         let shelf = Shelf::new(host.clone(), roster.genesis(), welcome.deployment, welcome.party);
-        let (writer, read) = recall(shelf, welcome.program.form.stages, &mut desk, &mut carrier).await?;
-        let first_round = writer.first_round();
-        tasks.push(host.spawn(carrier.run(commands, news)));
+        let (scribe, read) = recall(shelf, welcome.program.form.stages, &mut register, &mut courier).await?;
+        let first_round = scribe.first_round();
+        tasks.push(host.spawn(courier.run(commands, news)));
         tasks.push(host.spawn(async move {
-            if let Err(error) = writer.run(errands).await {
+            if let Err(error) = scribe.run(errands).await {
                 tracing::error!(%error, "the bidder's disk has failed, so no more sheets can be sent");
             }
         }));
@@ -153,9 +154,9 @@ impl Client {
             keep_rounds: config.keep_rounds,
             reporter,
             board,
-            scribe,
-            courier,
-            desk: Arc::new(desk.into()),
+            scribe: to_scribe,
+            courier: to_courier,
+            register: Arc::new(register.into()),
             listings: Mutex::default(),
             pad_keys: Mutex::default(),
             read: Mutex::new(read),
@@ -243,7 +244,7 @@ async fn engine_for(host: &Host, program: &Program, offered: Option<Engine>) -> 
 async fn recall(
     shelf: Shelf,
     stages: u8,
-    desk: &mut Desk,
+    register: &mut Register,
     courier: &mut Courier,
 ) -> Result<(Scribe, Option<Head>), DiskError> {
     let (mut journals, mut read) = (BTreeMap::new(), None);
@@ -258,7 +259,7 @@ async fn recall(
             for note in &notes {
                 courier.recall(note);
                 if let Note::Sheet(sheet) = note {
-                    desk.remember(sheet);
+                    register.remember(sheet);
                 }
             }
         }

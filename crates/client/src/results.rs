@@ -141,7 +141,7 @@ impl Client {
         self.0.scribe.send(Errand::Note(head.window.round, Note::Read(head.clone()))).ok();
         self.0.scribe.send(Errand::Shelve { before, destroy_before }).ok();
         self.0.courier.send(Command::ForgetBefore(before)).ok();
-        self.0.desk.lock().await.forget_before(Window { round: before, stage: 0, ..head.window });
+        self.0.register.lock().await.forget_before(Window { round: before, stage: 0, ..head.window });
         self.0.listings.lock().retain(|round, _| *round >= before);
         self.flush().await
     }

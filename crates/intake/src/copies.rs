@@ -236,7 +236,7 @@ impl Intake {
 
     /// Looks for the book of each new seal, and drops the books that can no longer be sealed.
     pub(crate) fn follow_ledger(&mut self, ledger: &Ledger) {
-        for seal in ledger.seals(self.desk.shard) {
+        for seal in ledger.seals(self.seat.shard) {
             let (book, target) =
                 (BookName { author: seal.signer, life: seal.statement.life }, seal.statement.book);
             let copy = self.copies.books.entry(book).or_default();
@@ -245,7 +245,7 @@ impl Intake {
             }
             if starts_with(&copy.ids, target) {
                 copy.cut_to_seal(target);
-            } else if book.author == self.desk.me && starts_with(&self.book.ids, target) {
+            } else if book.author == self.seat.me && starts_with(&self.book.ids, target) {
                 let places = self.book.places[..target.sheets as usize].to_vec();
                 *copy = Copy { ids: self.book.ids.clone(), places, ..Copy::default() };
                 copy.cut_to_seal(target);
@@ -270,7 +270,7 @@ impl Intake {
     /// Shows the peers what has been added to our book.
     pub(crate) fn announce_book(&mut self, ledger: &Ledger) {
         if self.book.announced < self.book.synced {
-            let book = BookName { author: self.desk.me, life: self.desk.life };
+            let book = BookName { author: self.seat.me, life: self.seat.life };
             let page = page(book, &self.book.ids[..self.book.synced], self.book.announced);
             self.peers(ledger).for_each(|peer| self.send(peer, page.clone()));
             self.book.announced = self.book.synced;
@@ -279,7 +279,7 @@ impl Intake {
 
     pub(crate) fn serve_page(&mut self, to: OperatorId, book: BookName, start: u32) {
         let list = match self.copies.get(book) {
-            _ if (book.author, book.life) == (self.desk.me, self.desk.life) => {
+            _ if (book.author, book.life) == (self.seat.me, self.seat.life) => {
                 &self.book.ids[..self.book.synced]
             }
             Some(copy) if copy.logged => &copy.ids,
@@ -356,7 +356,7 @@ impl Intake {
             return;
         }
         let (wanted, sealed): (Vec<_>, Vec<_>) = (sheets.into_iter().take(FETCH_SHEETS))
-            .filter(|sheet| sheet.header.shard == self.desk.shard)
+            .filter(|sheet| sheet.header.shard == self.seat.shard)
             .filter_map(|sheet| sheet.inspect(ledger).ok())
             .filter_map(|sheet| peer.asked_for.remove(&sheet.id()).map(|is_sealed| (sheet, is_sealed)))
             .filter(|(sheet, _)| self.store.place(&sheet.id()).is_none())

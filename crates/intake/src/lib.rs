@@ -56,7 +56,7 @@ const RETRY_TICKS: u64 = 3;
 
 /// Who is taking bids, and for what.
 #[derive(Clone)]
-pub struct Desk {
+pub struct Seat {
     pub shard: Shard,
     pub me: OperatorId,
     pub key: SecretKey,
@@ -94,7 +94,7 @@ impl Commit {
 }
 
 pub struct Intake {
-    desk: Desk,
+    seat: Seat,
     store: Store,
     book: Book,
     copies: Copies,
@@ -110,13 +110,13 @@ pub struct Intake {
 impl Intake {
     /// Opens a window's intake on whatever its journal holds. The ledger must know the window.
     pub fn open(
-        desk: Desk,
+        seat: Seat,
         start: Start,
         journal: &[Bytes],
         ledger: &Ledger,
     ) -> Result<Self, codec::Malformed> {
         let mut intake = Self {
-            desk,
+            seat,
             store: Store::default(),
             book: Book::default(),
             copies: Copies::default(),
@@ -165,7 +165,7 @@ impl Intake {
         ledger: &Ledger,
         random: &mut impl CryptoRng,
     ) {
-        if from == self.desk.me || !ledger.roster().committee().contains(from) {
+        if from == self.seat.me || !ledger.roster().committee().contains(from) {
             return;
         }
         match message {
@@ -186,7 +186,7 @@ impl Intake {
     /// To be called when the log has taken a seal of this window, or an incarnation in this shard.
     pub fn ledger_changed(&mut self, ledger: &Ledger) {
         self.follow_ledger(ledger);
-        if !ledger.seals(self.desk.shard).is_empty() {
+        if !ledger.seals(self.seat.shard).is_empty() {
             self.sealing.closed = true;
         }
         self.advance(ledger);
@@ -250,11 +250,11 @@ impl Intake {
     }
 
     fn peers(&self, ledger: &Ledger) -> impl Iterator<Item = OperatorId> + Clone + use<> {
-        ledger.roster().committee().peers(self.desk.me)
+        ledger.roster().committee().peers(self.seat.me)
     }
 
     /// The book that an operator is keeping now, as far as the log knows.
     fn book_of(&self, author: OperatorId, ledger: &Ledger) -> BookName {
-        BookName { author, life: ledger.life(Scope::of(self.desk.shard), author) }
+        BookName { author, life: ledger.life(Scope::of(self.seat.shard), author) }
     }
 }

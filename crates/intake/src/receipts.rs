@@ -87,9 +87,9 @@ impl Intake {
     }
 
     fn objection(&self, sheet: &CheckedSheet, ledger: &Ledger) -> Option<Refusal> {
-        let deployment = ledger.deployment(self.desk.shard.window.deployment);
+        let deployment = ledger.deployment(self.seat.shard.window.deployment);
         let admission = deployment.and_then(|deployment| deployment.admission(sheet.header.party));
-        if sheet.header.shard != self.desk.shard {
+        if sheet.header.shard != self.seat.shard {
             Some(Refusal::Malformed)
         } else if admission.is_none_or(|admission| admission.until_round.is_some()) {
             Some(Refusal::NoMoreReceipts)
@@ -102,9 +102,9 @@ impl Intake {
 
     /// For sheets that are in the book and synced. The lives shown are those known now, at the signing.
     pub(crate) fn give_receipts(&mut self, sheets: Vec<(Party, SheetId)>, ledger: &Ledger) {
-        let incarnation = |operator| ledger.incarnation(Scope::of(self.desk.shard), operator).cloned();
+        let incarnation = |operator| ledger.incarnation(Scope::of(self.seat.shard), operator).cloned();
         let seen = ledger.roster().committee().operators().filter_map(incarnation).collect();
-        self.issue(sheets, Basis::Book { life: self.desk.life, seen }, ledger);
+        self.issue(sheets, Basis::Book { life: self.seat.life, seen }, ledger);
     }
 
     pub(crate) fn give_verdicts(&mut self, ledger: &Ledger) {
@@ -130,8 +130,8 @@ impl Intake {
     }
 
     fn issue(&mut self, sheets: Vec<(Party, SheetId)>, basis: Basis, ledger: &Ledger) {
-        let signer = (ledger.roster(), self.desk.me, &self.desk.key);
-        for (party, receipt) in Receipt::issue(sheets, self.desk.shard, basis, signer) {
+        let signer = (ledger.roster(), self.seat.me, &self.seat.key);
+        for (party, receipt) in Receipt::issue(sheets, self.seat.shard, basis, signer) {
             self.effects.push(Effect::ToBidder(party, Reply::Receipt(Box::new(receipt))));
         }
     }

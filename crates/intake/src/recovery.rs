@@ -46,7 +46,7 @@ impl Intake {
         let Some(recovery) = self.recovery.as_mut().filter(|it| it.start == Start::Rebuilding) else {
             return;
         };
-        let Ok(earlier) = Self::open(self.desk.clone(), Start::Fresh, journal, ledger) else { return };
+        let Ok(earlier) = Self::open(self.seat.clone(), Start::Fresh, journal, ledger) else { return };
         recovery.start = Start::Restarted { grace };
         for (place, sheet) in (0..).zip(earlier.store.sheets()) {
             let ours = self.keep(sheet.clone());
@@ -64,7 +64,7 @@ impl Intake {
             recovery.reports.get(peer).is_none_or(|report| report.rebuilding || report.my_life != life)
         };
         for peer in self.peers(ledger).filter(is_silent).collect::<Vec<_>>() {
-            self.send(peer, Message::WantReport { life: self.desk.life });
+            self.send(peer, Message::WantReport { life: self.seat.life });
         }
     }
 
@@ -74,7 +74,7 @@ impl Intake {
         if book.life == life {
             let report = Report {
                 your_life: life,
-                my_life: self.desk.life,
+                my_life: self.seat.life,
                 my_sheets: self.book.len() as u32,
                 rebuilding: self
                     .recovery
@@ -89,7 +89,7 @@ impl Intake {
     pub(crate) fn take_report(&mut self, from: OperatorId, report: Report, ledger: &Ledger) {
         let book = self.book_of(from, ledger);
         if let Some(recovery) = &mut self.recovery
-            && (report.your_life, report.my_life) == (self.desk.life, book.life)
+            && (report.your_life, report.my_life) == (self.seat.life, book.life)
         {
             recovery.reports.insert(from, report);
             self.copies.expect(book, report.my_sheets);
@@ -102,7 +102,7 @@ impl Intake {
             return;
         }
         let Some(path) = self.grounds_to_go_on(recovery, ledger) else { return };
-        tracing::info!(path, shard = %self.desk.shard, "recovered a shard's intake");
+        tracing::info!(path, shard = %self.seat.shard, "recovered a shard's intake");
 
         for &place in self.copies.all().flat_map(|copy| &copy.places) {
             let sheet = self.store.at(place);

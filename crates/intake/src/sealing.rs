@@ -62,7 +62,7 @@ impl Intake {
 
     pub(crate) fn take_seal(&mut self, from: OperatorId, seal: Seal, ledger: &Ledger) {
         let book = self.book_of(from, ledger);
-        if (seal.shard, seal.life) != (self.desk.shard, book.life) {
+        if (seal.shard, seal.life) != (self.seat.shard, book.life) {
             return;
         }
         match self.sealing.claims.get(&from).filter(|claim| claim.seal.life == seal.life) {
@@ -79,7 +79,7 @@ impl Intake {
     pub(crate) fn take_hold(&mut self, from: OperatorId, hold: Signed<Hold>, ledger: &Ledger) {
         let Some(own) = &self.sealing.own else { return };
         let expected =
-            Hold { author: self.desk.me, seal: own.statement, life: self.book_of(from, ledger).life };
+            Hold { author: self.seat.me, seal: own.statement, life: self.book_of(from, ledger).life };
         let is_new = !self.sealing.holds.iter().any(|had| had.signer == from && had.statement == expected);
         if is_new && hold.signer == from && hold.statement == expected && hold.verify(ledger.roster()) {
             let was_held = self.held_seal(ledger).is_some();
@@ -96,8 +96,8 @@ impl Intake {
         }
         if self.sealing.own.is_none() && self.book.synced == self.book.len() && self.is_seal_wanted(ledger) {
             let seal =
-                Seal { shard: self.desk.shard, life: self.desk.life, book: Extent::of(&self.book.ids) };
-            self.sealing.own = Some(Signed::new(seal, ledger.roster(), self.desk.me, &self.desk.key));
+                Seal { shard: self.seat.shard, life: self.seat.life, book: Extent::of(&self.book.ids) };
+            self.sealing.own = Some(Signed::new(seal, ledger.roster(), self.seat.me, &self.seat.key));
             self.announce_book(ledger);
             self.press_seal(ledger);
         }
@@ -118,8 +118,8 @@ impl Intake {
             return;
         }
         copy.journal(book, &mut self.next_commit);
-        let hold = Hold { author, seal: *seal, life: self.desk.life };
-        let hold = Signed::new(hold, ledger.roster(), self.desk.me, &self.desk.key);
+        let hold = Hold { author, seal: *seal, life: self.seat.life };
+        let hold = Signed::new(hold, ledger.roster(), self.seat.me, &self.seat.key);
         *answer = Answer::Held(hold.clone());
         self.send_hold(author, hold);
     }
@@ -150,13 +150,13 @@ impl Intake {
     }
 
     fn is_seal_wanted(&self, ledger: &Ledger) -> bool {
-        !self.is_fixed(ledger) && ledger.seals(self.desk.shard).iter().all(|seal| seal.signer != self.desk.me)
+        !self.is_fixed(ledger) && ledger.seals(self.seat.shard).iter().all(|seal| seal.signer != self.seat.me)
     }
 
     /// Whether the log has all of this shard's seals.
     pub(crate) fn is_fixed(&self, ledger: &Ledger) -> bool {
-        let Shard { window, .. } = self.desk.shard;
-        ledger.seals(self.desk.shard).len() == ledger.roster().committee().quorum()
+        let Shard { window, .. } = self.seat.shard;
+        ledger.seals(self.seat.shard).len() == ledger.roster().committee().quorum()
             || ledger.deployment(window.deployment).is_some_and(|it| it.stand(window) == Stand::Forgotten)
     }
 
@@ -166,12 +166,12 @@ impl Intake {
             let copy = self.copies.get(BookName { author: seal.signer, life: seal.statement.life })?;
             copy.is_whole().then_some(copy.places.as_slice())
         };
-        ledger.seals(self.desk.shard).iter().map(places).collect()
+        ledger.seals(self.seat.shard).iter().map(places).collect()
     }
 
     /// Gives the bidders their verdicts once this shard is fixed, and hands the set over once all shards are.
     pub(crate) fn settle(&mut self, ledger: &Ledger) {
-        let (shard, quorum) = (self.desk.shard, ledger.roster().committee().quorum());
+        let (shard, quorum) = (self.seat.shard, ledger.roster().committee().quorum());
         if self.sealing.handed_over {
             return;
         }

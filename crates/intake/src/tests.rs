@@ -35,9 +35,9 @@ struct Bench {
 
 fn open(operator: usize, start: Start, disk: &[Bytes], ledger: &Ledger) -> Intake {
     let me = OperatorId(operator as u8);
-    let desk =
-        Desk { shard: SHARD, me, key: fixtures::operator_key(me), life: ledger.life(Scope::of(SHARD), me) };
-    Intake::open(desk, start, disk, ledger).unwrap()
+    let seat =
+        Seat { shard: SHARD, me, key: fixtures::operator_key(me), life: ledger.life(Scope::of(SHARD), me) };
+    Intake::open(seat, start, disk, ledger).unwrap()
 }
 
 impl Bench {

@@ -11,7 +11,7 @@ use crate::{
     wire::Note,
 };
 use bulkhead_host::{DiskError, Journal, Rng};
-use bulkhead_intake::{AgreedSet, Commit, Desk, Effect, Intake, Message, Start, TICK};
+use bulkhead_intake::{AgreedSet, Commit, Effect, Intake, Message, Seat, Start, TICK};
 use bulkhead_primitives::{OperatorId, Party};
 use bulkhead_protocol::{
     bidder::Reply,
@@ -66,14 +66,14 @@ struct Clerk {
 
 pub async fn run(
     live: Live,
-    desk: Desk,
+    seat: Seat,
     start: Start,
     (journal, records): (Journal, Vec<Bytes>),
     mut mail: mpsc::Receiver<Mail>,
     to_table: mpsc::UnboundedSender<Handover>,
 ) -> Result<(), Error> {
     let worker = live.post.worker.clone();
-    let mut clerk = Clerk::open(live, desk, start, records, to_table).await?;
+    let mut clerk = Clerk::open(live, seat, start, records, to_table).await?;
     let (mut pen, mut tick) = (Pen::Idle(journal), worker.host.sleep(TICK));
     loop {
         pen = match pen {
@@ -119,14 +119,14 @@ pub async fn run(
 impl Clerk {
     async fn open(
         live: Live,
-        desk: Desk,
+        seat: Seat,
         start: Start,
         records: Vec<Bytes>,
         to_table: mpsc::UnboundedSender<Handover>,
     ) -> Result<Self, DiskError> {
         let (host, view) = (live.post.worker.host.clone(), live.post.worker.view());
-        let (journal, known) = (super::archive::intake_journal(desk.shard), view.clone());
-        let intake = host.compute(move || Intake::open(desk, start, &records, &known.ledger)).await;
+        let (journal, known) = (super::archive::intake_journal(seat.shard), view.clone());
+        let intake = host.compute(move || Intake::open(seat, start, &records, &known.ledger)).await;
         Ok(Self {
             live,
             intake: intake.map_err(|error| DiskError { journal, reason: error.to_string() })?,

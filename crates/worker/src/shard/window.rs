@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{Error, latest::Latest, view::View, wire::Note};
 use bulkhead_host::Task;
-use bulkhead_intake::{Desk, Start};
+use bulkhead_intake::{Seat, Start};
 use bulkhead_joint::Computation;
 use bulkhead_primitives::{Certificate, Signed, Window, codec};
 use bulkhead_protocol::{
@@ -97,7 +97,7 @@ impl Live {
         let (post, worker, shard) = (&self.post, &self.post.worker, self.post.shard(self.window));
         let journal = worker.host.open_journal(&intake_journal(shard)).await?;
         let (to_table, from_desk) = mpsc::unbounded_channel();
-        let seat = Desk { shard, me: worker.me, key: worker.key.clone(), life };
+        let seat = Seat { shard, me: worker.me, key: worker.key.clone(), life };
         let desk = worker.spawn_vital(desk::run(self.clone(), seat, start, journal, mail, to_table));
         let _closing = worker.host.spawn(self.clone().close_in_time());
 
