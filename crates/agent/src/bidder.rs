@@ -118,7 +118,7 @@ impl Seat {
 
 impl Bidder {
     pub fn interface(&self) -> &Interface {
-        self.client.engine().program().interface()
+        self.client.engine().interface()
     }
 
     pub fn stages(&self) -> u8 {

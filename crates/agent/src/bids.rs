@@ -92,10 +92,7 @@ fn judge(fate: Option<Fate>) -> (BidStatus, Option<String>) {
 
 impl Bidder {
     pub fn input(&self, name: &str) -> Result<u8, Problem> {
-        let names: Vec<_> = self.interface().inputs.iter().map(|input| input.name.as_str()).collect();
-        let missing = || format!("there is no input `{name}`, only {}", names.join(", "));
-        let place = names.iter().position(|known| *known == name);
-        place.map(|place| place as u8).ok_or_else(|| Problem::new(StatusCode::NOT_FOUND, missing()))
+        self.interface().input_named(name).map_err(|advice| Problem::new(StatusCode::NOT_FOUND, advice))
     }
 
     /// Sends all the rows or none, and then waits so long for them to be saved.

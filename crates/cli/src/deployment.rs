@@ -36,7 +36,7 @@ pub struct Rule {
 
 impl Rule {
     pub fn interface(&self) -> &Interface {
-        self.engine.program().interface()
+        self.engine.interface()
     }
 }
 

@@ -61,7 +61,7 @@ fn the_estimate_of_cost_is_within_a_factor_of_two() {
         .filter(|(name, _)| ["lane", "capacity", "market", "tender"].contains(&&**name));
     for (name, text) in rules {
         let engine = Engine::new(Arc::new(compile(&text, Options::default()).expect(&name)));
-        let interface = engine.program().interface();
+        let interface = engine.interface();
         let traffic = Tidewater { auctions: 100, ..Tidewater::default() };
         let workload = traffic.generate(interface).expect(&name);
         let batch = engine.batch_of(&workload, Window::first(0)).expect(&name);

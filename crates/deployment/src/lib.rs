@@ -49,7 +49,7 @@ pub fn load(program: &Program) -> Result<Engine, Error> {
 }
 
 fn form(engine: &Engine) -> Form {
-    let interface = engine.program().interface();
+    let interface = engine.interface();
     let giver = |giver: &interface::Giver| match *giver {
         interface::Giver::Role(role) if interface.roles[usize::from(role)].family => Giver::Role(role),
         interface::Giver::Role(role) => Giver::Only(Party { role, number: 0 }),

@@ -50,7 +50,7 @@ fn main() -> Result<()> {
     let batch = |seed: u32| -> Result<Batch> {
         let (auctions, bids) = (2_000 / arguments.batches, arguments.bids);
         let traffic = Tidewater { auctions, bids, seed: seed.into(), ..Tidewater::default() };
-        Ok(engine.batch_of(&traffic.generate(engine.program().interface())?, Window::first(0))?)
+        Ok(engine.batch_of(&traffic.generate(engine.interface())?, Window::first(0))?)
     };
     let batches: Vec<_> = (0..arguments.batches).map(batch).collect::<Result<_>>()?;
     let count = |input: usize| batches.iter().map(|batch| batch.inputs[input].senders.len()).sum();

@@ -32,7 +32,7 @@ pub use layout::Sizes;
 pub use rehearsal::{Rehearsal, rehearse, rehearse_with};
 
 use bulkhead_compiler::Compiled;
-use bulkhead_language::Mismatch;
+use bulkhead_language::{Mismatch, interface::Interface};
 use layout::Layout;
 use std::sync::Arc;
 
@@ -76,6 +76,10 @@ impl Engine {
     /// clear a batch together must use the same.
     pub fn with_shape(self, shape: Shape) -> Self {
         Self { shape, ..self }
+    }
+
+    pub fn interface(&self) -> &Interface {
+        self.compiled.interface()
     }
 
     pub fn program(&self) -> &Arc<Compiled> {

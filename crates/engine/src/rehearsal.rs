@@ -28,7 +28,7 @@ pub fn rehearse_with<J: Joint>(
     mut joint: impl FnMut(u64) -> J,
     unmask: impl Fn(&J, Party, AuctionId, &mut [u8]),
 ) -> Result<Rehearsal<J>, Error> {
-    let interface = engine.program().interface();
+    let interface = engine.interface();
     let (mut lines, mut joints, mut carries) = (Vec::new(), Vec::new(), Vec::new());
     for round in 0..workload.rounds {
         let first = lines.len();

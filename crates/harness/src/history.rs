@@ -39,7 +39,7 @@ impl History {
     /// Writes what has been noted since the last call.
     pub fn drain(&self, engine: &Engine, to: &mut impl Write) -> Result<()> {
         let happenings = std::mem::take(&mut *self.0.lock());
-        let mut page = Page { engine, interface: engine.program().interface(), to, at: Time::default() };
+        let mut page = Page { engine, interface: engine.interface(), to, at: Time::default() };
         happenings.into_iter().try_for_each(|(at, happening)| {
             page.at = at;
             page.write(happening)

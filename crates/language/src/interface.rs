@@ -170,6 +170,13 @@ impl Interface {
             .then_some(party)
     }
 
+    /// An input's place, or what to tell whoever asked for it.
+    pub fn input_named(&self, name: &str) -> Result<u8, String> {
+        let names: Vec<_> = self.inputs.iter().map(|input| input.name.as_str()).collect();
+        let place = names.iter().position(|known| *known == name).map(|place| place as u8);
+        place.ok_or_else(|| format!("there is no input `{name}`, only {}", names.join(", ")))
+    }
+
     pub fn role_named(&self, name: &str) -> Option<u8> {
         self.roles.iter().position(|role| role.name.eq_ignore_ascii_case(name))?.try_into().ok()
     }

@@ -5,7 +5,7 @@
 
 use crate::ledger::{Admission, Ledger, Stand};
 use bulkhead_primitives::{
-    AuctionId, Digest, Epoch, Party, PublicKey, SecretKey, Shard, Signature, codec, verify_together,
+    AuctionId, Digest, Epoch, Party, PublicKey, SecretKey, Shard, Signature, verify_together,
 };
 use bytes::Bytes;
 use rand_core::CryptoRng;

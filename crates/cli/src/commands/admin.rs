@@ -220,7 +220,7 @@ impl Office {
             let names: Vec<_> = ledger.deployments().iter().map(|it| it.program.name.as_str()).collect();
             format!("nothing is deployed as `{name}`; the deployments are [{}]", names.join(", "))
         })?;
-        let interface = bulkhead_deployment::load(&deployment.program)?.program().interface().clone();
+        let interface = bulkhead_deployment::load(&deployment.program)?.interface().clone();
         Ok((deployment.clone(), interface))
     }
 

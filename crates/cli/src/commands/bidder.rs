@@ -138,13 +138,11 @@ impl Bidder {
     }
 
     fn interface(&self) -> &Interface {
-        self.client.engine().program().interface()
+        self.client.engine().interface()
     }
 
     fn input(&self, name: &str) -> Result<u8> {
-        let names: Vec<_> = self.interface().inputs.iter().map(|input| input.name.as_str()).collect();
-        let place = names.iter().position(|known| *known == name);
-        Ok(place.with_context(|| format!("there is no input `{name}`, only {}", names.join(", ")))? as u8)
+        self.interface().input_named(name).map_err(anyhow::Error::msg)
     }
 
     async fn patiently<T>(&self, work: impl Future<Output = T>) -> Result<T> {

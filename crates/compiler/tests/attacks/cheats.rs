@@ -25,7 +25,7 @@ pub struct Play<'a> {
 
 impl<'a> Play<'a> {
     pub fn new(engine: &'a Engine) -> Self {
-        let inputs = vec![Bids::default(); engine.program().interface().inputs.len()];
+        let inputs = vec![Bids::default(); engine.interface().inputs.len()];
         let batch = Batch { window: Window::first(0), auctions: Vec::new(), inputs };
         Self { engine, batch, joint: InTheClear::new(0) }
     }
@@ -68,11 +68,11 @@ impl<'a> Play<'a> {
             seen.push(
                 match engine.verdict(batch.window, auction, ending.outcome, unmask).expect("it decodes") {
                     Verdict::Result { public, .. } => public.into(),
-                    Verdict::Abort { guilty } => engine.program().interface().party_name(guilty).into(),
+                    Verdict::Abort { guilty } => engine.interface().party_name(guilty).into(),
                 },
             );
         }
-        batch.window = batch.window.next(engine.program().interface().stages.len() as u8);
+        batch.window = batch.window.next(engine.interface().stages.len() as u8);
         batch.inputs.fill(Bids { counts: vec![0; seen.len()], ..Bids::default() });
         seen
     }

@@ -71,7 +71,7 @@ impl Operator<'_> {
     }
 
     async fn run(mut self, engine: &Engine, workload: Workload) -> (Vec<Line>, Vec<u64>) {
-        let (interface, mut lines, mut carries) = (engine.program().interface(), Vec::new(), Vec::new());
+        let (interface, mut lines, mut carries) = (engine.interface(), Vec::new(), Vec::new());
         for round in 0..workload.rounds {
             let first = lines.len();
             lines.extend(workload.listings(round).iter().map(|listing| Line::new(round, listing.auction)));
@@ -240,7 +240,7 @@ fn run(
 
 /// What the bidders learn from each operator of a whole committee.
 pub fn results(engine: &Engine, workload: &Workload, rng: &mut StdRng) -> Vec<Vec<Line>> {
-    let committee = engine.program().interface().committee;
+    let committee = engine.interface().committee;
     let endings = run(engine, workload, (committee.size(), committee.quorum()), 0xa5, &[], rng);
     endings.into_iter().map(|(lines, _)| lines).collect()
 }

@@ -93,7 +93,7 @@ fn check(motion: &Motion, committee: Committee) -> Verdict {
         return Err(format!("a deployment may have {SHARDS_IN_A_FRAME} shards at most"));
     }
     let engine = bulkhead_deployment::load(program).map_err(|error| error.to_string())?;
-    match engine.program().interface().committee {
+    match engine.interface().committee {
         declared if declared == committee => Ok(()),
         declared => {
             Err(format!("the program is for {} operators, not {}", declared.size(), committee.size()))

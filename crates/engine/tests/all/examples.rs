@@ -55,14 +55,12 @@ fn every_example_on_arbitrary_bids() {
     for path in programs {
         let plan = Arbitrary { auctions: 20, equivocate: 0.02, ..Arbitrary::default() };
         let source = fs::read_to_string(&path).unwrap();
-        check(&path.to_string_lossy(), &source, |engine| plan.generate(engine.program().interface()));
+        check(&path.to_string_lossy(), &source, |engine| plan.generate(engine.interface()));
     }
 }
 
 fn traffic(engine: &Engine, auctions: u32) -> Workload {
-    Tidewater { auctions, equivocate: 0.002, ..Tidewater::default() }
-        .generate(engine.program().interface())
-        .unwrap()
+    Tidewater { auctions, equivocate: 0.002, ..Tidewater::default() }.generate(engine.interface()).unwrap()
 }
 
 #[test]
@@ -134,7 +132,7 @@ fn the_four_rules_on_tiny_batches() {
     {
         let plan =
             Arbitrary { auctions: 1 + seed as u32 % 6, members: 3, slots: 2, seed, ..Arbitrary::default() };
-        check(name, &rule(name), |engine| plan.generate(engine.program().interface()));
+        check(name, &rule(name), |engine| plan.generate(engine.interface()));
     }
 }
 
@@ -145,7 +143,7 @@ fn every_example_clears_whatever_bytes_are_bid() {
     let mut random = StdRng::seed_from_u64(0);
     for path in programs(&folder()) {
         let engine = engine(&fs::read_to_string(&path).unwrap(), false);
-        let interface = engine.program().interface();
+        let interface = engine.interface();
         let (workload, mut carries) = (Arbitrary::default().generate(interface), Vec::new());
         for stage in (0..).take(interface.stages.len()) {
             let mut batch = engine.batch_of(&workload, Window { deployment: 0, round: 0, stage }).unwrap();

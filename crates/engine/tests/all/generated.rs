@@ -49,8 +49,7 @@ fn random_programs_give_the_central_results() {
 fn the_version_fixes_which_gate_takes_which_triple() {
     let fingerprints = (0..30).flat_map(|seed| {
         let engine = Engine::new(Arc::new(Generator::program(seed)));
-        let workload =
-            Arbitrary { auctions: 20, seed, ..Arbitrary::default() }.generate(engine.program().interface());
+        let workload = Arbitrary { auctions: 20, seed, ..Arbitrary::default() }.generate(engine.interface());
         let joints = rehearse_with(&engine, &workload, Scattered::new, Scattered::unmask).unwrap().joints;
         joints.into_iter().map(|joint| (joint.fingerprint, joint.transcript))
     });

@@ -97,7 +97,7 @@ impl Operators {
             }
         });
 
-        let previous = plain.window.previous(engine.program().interface().stages.len() as u8);
+        let previous = plain.window.previous(engine.interface().stages.len() as u8);
         let run = |((computation, seeds), batch): ((&Computation, &Arc<Seeds>), Batch)| {
             let (pads, engine) = (Arc::new(PadBook::new(seeds.clone(), 0)), engine.clone());
             let mut streams = computation
@@ -145,8 +145,8 @@ impl Operators {
 fn five_operators_give_the_central_results() {
     for seed in 0..8 {
         let engine = Engine::new(Arc::new(Generator::program(seed)));
-        let workload = Arbitrary { seed, equivocate: 0.02, ..Arbitrary::default() }
-            .generate(engine.program().interface());
+        let workload =
+            Arbitrary { seed, equivocate: 0.02, ..Arbitrary::default() }.generate(engine.interface());
         let lines = Simulation::new(seed)
             .run(async |world| Operators::new(world.host()).play(&engine, &workload).await);
         assert_eq!(compare(&evaluate(&engine.program().program, &workload, 0), &lines), [], "seed {seed}");

@@ -14,9 +14,8 @@ const WINDOW: Window = Window { deployment: 0, round: 0, stage: 0 };
 
 fn round(name: &str) -> (Engine, Workload, Batch) {
     let engine = engine(&rule(name), false);
-    let workload = Tidewater { auctions: 8, bids: 30, ..Tidewater::default() }
-        .generate(engine.program().interface())
-        .unwrap();
+    let workload =
+        Tidewater { auctions: 8, bids: 30, ..Tidewater::default() }.generate(engine.interface()).unwrap();
     let batch = engine.batch_of(&workload, WINDOW).unwrap();
     (engine, workload, batch)
 }

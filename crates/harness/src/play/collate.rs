@@ -66,7 +66,7 @@ pub(super) fn collate(
             let place = || format!("auction {} of round {round}", line.auction);
             let views = views.get(&line.auction).with_context(|| format!("{} has no result", place()))?;
             let verdict = verdict(engine, views).with_context(place)?;
-            line.record(engine.program().interface(), verdict);
+            line.record(engine.interface(), verdict);
             named.extend(&views[0].1.named);
             *wait = views.iter().map(|(hearing, _)| hearing.at.since(*close)).fold(*wait, Duration::max);
         }

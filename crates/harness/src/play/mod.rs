@@ -176,7 +176,7 @@ impl Play {
     }
 
     fn interface(&self) -> &Interface {
-        self.engine.program().interface()
+        self.engine.interface()
     }
 
     async fn step<T>(&self, what: &'static str, work: impl Future<Output = Result<T>>) -> Result<T> {

@@ -89,7 +89,7 @@ impl Findings {
         self.bids += shard.sheets.iter().map(|sheet| sheet.header.bids.len() as u64).sum::<u64>();
         self.results += shard.results.len() as u64;
         let named = shard.results.iter().flat_map(|result| &result.named);
-        self.named_bidders.extend(named.map(|party| engine.program().interface().party_name(*party)));
+        self.named_bidders.extend(named.map(|party| engine.interface().party_name(*party)));
     }
 }
 

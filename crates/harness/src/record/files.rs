@@ -125,7 +125,7 @@ impl PublicRecord {
 }
 
 fn sheet_line(engine: &Engine, genesis: &Digest, sheet: &Sheet) -> String {
-    let party = engine.program().interface().party_name(sheet.header.party);
+    let party = engine.interface().party_name(sheet.header.party);
     line(json!({"sheet": sheet.id(genesis), "party": party, "bids": sheet.header.bids.len()}), sheet)
 }
 
@@ -135,7 +135,7 @@ fn result_line(engine: &Engine, result: &AuctionResult) -> Result<String> {
             json!({"auction": result.auction, "public": engine.public(public)?})
         }
         Outcome::Abort { guilty } => {
-            json!({"auction": result.auction, "guilty": engine.program().interface().party_name(*guilty)})
+            json!({"auction": result.auction, "guilty": engine.interface().party_name(*guilty)})
         }
     };
     Ok(line(gloss, result))

@@ -87,7 +87,9 @@ impl Network for Intercepted {
     fn listen<'a>(&'a self, address: &'a str, key: &'a SecretKey) -> Attempt<'a, Box<dyn Acceptor>> {
         Box::pin(async move {
             let acceptor = self.host.backends().network.listen(address, key).await?;
-            Ok(Box::new(Door { acceptor, network: self.clone() }) as Box<dyn Acceptor>)
+            let network = self.clone();
+            Ok(Box::new(Door { acceptor, wrap: move |accepted| network.wrap(accepted, None) })
+                as Box<dyn Acceptor>)
         })
     }
 
@@ -103,18 +105,19 @@ impl Network for Intercepted {
     }
 }
 
-struct Door {
-    acceptor: Box<dyn Acceptor>,
-    network: Intercepted,
+/// An acceptor each of whose connections is wrapped.
+pub struct Door<Wrap> {
+    pub acceptor: Box<dyn Acceptor>,
+    pub wrap: Wrap,
 }
 
-impl Acceptor for Door {
+impl<Wrap: Fn(Connection) -> Connection + Send + Sync> Acceptor for Door<Wrap> {
     fn address(&self) -> String {
         self.acceptor.address()
     }
 
     fn poll_accept(&mut self, context: &mut Context) -> Poll<Connection> {
-        self.acceptor.poll_accept(context).map(|connection| self.network.wrap(connection, None))
+        self.acceptor.poll_accept(context).map(&self.wrap)
     }
 }
 

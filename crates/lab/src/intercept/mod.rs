@@ -6,6 +6,7 @@
 mod links;
 mod message;
 
+pub(crate) use links::Door;
 pub use links::Line;
 pub use message::Message;
 

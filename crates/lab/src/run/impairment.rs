@@ -1,6 +1,6 @@
 //! A network that is slow, narrow or cut off, over one that is not.
 
-use crate::intercept::{Identity, Peer};
+use crate::intercept::{Door, Identity, Peer};
 use bulkhead_host::{
     Host,
     backend::{Acceptor, Attempt, Backends, Connection, Network, Reader, Writer},
@@ -83,7 +83,9 @@ impl Network for Impairment {
     fn listen<'a>(&'a self, address: &'a str, key: &'a SecretKey) -> Attempt<'a, Box<dyn Acceptor>> {
         Box::pin(async move {
             let acceptor = self.0.host.backends().network.listen(address, key).await?;
-            Ok(Box::new(Door { acceptor, impairment: self.clone() }) as Box<dyn Acceptor>)
+            let impairment = self.clone();
+            Ok(Box::new(Door { acceptor, wrap: move |accepted| impairment.impair(accepted) })
+                as Box<dyn Acceptor>)
         })
     }
 
@@ -100,21 +102,6 @@ impl Network for Impairment {
             }
             Ok(self.impair(self.0.host.backends().network.connect(address, key, peer).await?))
         })
-    }
-}
-
-struct Door {
-    acceptor: Box<dyn Acceptor>,
-    impairment: Impairment,
-}
-
-impl Acceptor for Door {
-    fn address(&self) -> String {
-        self.acceptor.address()
-    }
-
-    fn poll_accept(&mut self, context: &mut Context) -> Poll<Connection> {
-        self.acceptor.poll_accept(context).map(|connection| self.impairment.impair(connection))
     }
 }
 

@@ -79,7 +79,7 @@ impl Trial {
             seed,
             ..Arbitrary::default()
         };
-        let mut workload = shape.generate(engine.program().interface());
+        let mut workload = shape.generate(engine.interface());
         workload.auctions.retain(|listing| listing.auction < (self.listed)(listing.round));
         let workload = Arc::new(workload.keeping(|row| row.auction < (self.listed)(row.round)));
         Simulation::new(seed).time_limit(Duration::from_secs(600)).run(|world| async move {
