@@ -19,6 +19,7 @@ The page gets the token in the address's fragment and keeps it in session storag
 file holds the whole header, because `curl -H @file` keeps it off a command line. `Host` and `Origin` are checked
 too. What is left: after `kill -9` the files stay, and a squatter on the port would be sent the next *bid*. Only
 authenticating the server would stop that, and plain HTTP cannot.
+[Later](94-three-paths-from-a-fresh-clone.md) the socket was added after all.
 
 ## What an answer promises
 - **A bid names its round.** "The current round" is a race, and auction 7 of the next round is another load.
