@@ -13,6 +13,7 @@ use crate::{
 };
 use bulkhead_primitives::{Committee::Seven, Digest, OperatorId, Signed, codec};
 use bytemuck::cast_slice;
+use std::ops::Add;
 
 fn points<'a>(own: (OperatorId, &'a [u8]), letters: &'a Letters, skip: usize) -> Vec<(OperatorId, &'a [u8])> {
     [own].into_iter().chain(letters.iter().map(|(from, bytes)| (*from, &bytes[skip..]))).collect()
@@ -20,13 +21,18 @@ fn points<'a>(own: (OperatorId, &'a [u8]), letters: &'a Letters, skip: usize) ->
 
 /// The value at `at` of the polynomial through these vectors.
 fn evaluate(base: &[(Small, &[Slab])], at: Small) -> Vec<Slab> {
-    let weights: Vec<_> = at.weights(base.iter().map(|(point, _)| *point)).map(Slab::splat).collect();
-    let mut values = Vec::with_capacity(base[0].1.len());
+    let vectors: Vec<_> = base.iter().map(|(_, vector)| *vector).collect();
+    combine(&vectors, at.weights(base.iter().map(|(point, _)| *point)))
+}
+
+fn combine(vectors: &[&[Slab]], weights: impl IntoIterator<Item = Small>) -> Vec<Slab> {
+    let weights: Vec<_> = weights.into_iter().map(Slab::splat).collect();
+    let mut values = Vec::with_capacity(vectors[0].len());
     vectorised(
         #[inline(always)]
         || {
-            for group in 0..base[0].1.len() {
-                values.push(slab_dot(base.iter().map(|(_, vector)| &vector[group]).zip(&weights)));
+            for group in 0..vectors[0].len() {
+                values.push(slab_dot(vectors.iter().map(|vector| &vector[group]).zip(&weights)));
             }
         },
     );
@@ -82,6 +88,7 @@ impl Operator {
             Opening::AllToAll => self.all_to_all(topic, shares).await.0,
             Opening::Relay => self.relay(topic, shares).await,
             Opening::Digests => self.digests(topic, shares).await,
+            Opening::Folded => self.folded(topic, shares).await,
         }
     }
 
@@ -142,5 +149,36 @@ impl Operator {
             assert_eq!(Digest::of_bytes(cast_slice(&evaluate(&base, Small::point(*from)))).0, bytes[64..]);
         }
         evaluate(&base, Small::ZERO)
+    }
+
+    /// For halves u and v, operator x sends everyone w = u + x² v and the hash of v. Any five w fix a polynomial of
+    /// degree 4, whose top two coefficients are those of v. With the receiver's own v they predict the others'.
+    async fn folded(&self, topic: Topic, shares: &[Slab]) -> Vec<Slab> {
+        let ((u, v), me) = (shares.split_at(shares.len() / 2), Small::point(self.me()));
+        let (w, hash) = (combine(&[u, v], [Small::ONE, me * me]), Digest::of_bytes(cast_slice(v)));
+        self.network.mesh.broadcast(frame(topic, &[&self.sign(&w), &hash.0, cast_slice(&w)]));
+        let mut letters = self.network.gather(topic, 4).await;
+        letters.truncate(4);
+        let (places, vectors): (Vec<_>, Vec<&[Slab]>) = points((self.me(), cast_slice(&w)), &letters, 96)
+            .into_iter()
+            .map(|(from, bytes)| (Small::point(from), cast_slice::<_, Slab>(bytes)))
+            .unzip();
+        let others = |one: Small| places.iter().copied().filter(move |&other| other != one);
+        let leading = |one: Small| {
+            let product = others(one).fold(Small::ONE, |product, other| product * (one + other));
+            (0..6).fold(Small::ONE, |inverse, _| inverse * product)
+        };
+        let square = combine(&vectors, places.iter().map(|&one| leading(one)));
+        let linear = combine(
+            &vectors,
+            places.iter().map(|&one| leading(one) * others(one).fold(Small::ZERO, Small::add)),
+        );
+        let v_at = |x: Small| combine(&[v, &linear, &square], [Small::ONE, x + me, x * x + me * me]);
+        for (from, bytes) in &letters {
+            assert_eq!(Digest::of_bytes(cast_slice(&v_at(Small::point(*from)))).0, bytes[64..96]);
+        }
+        let mut opened = combine(&vectors, Small::ZERO.weights(places.iter().copied()));
+        opened.extend(v_at(Small::ZERO));
+        opened
     }
 }

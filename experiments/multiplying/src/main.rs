@@ -1,4 +1,4 @@
-//! Three ways to multiply and three ways to open, on the product's kernels, proof and links.
+//! Three ways to multiply and four ways to open, on the product's kernels, proof and links.
 //! `journal/33-triples-or-not.md` has the results.
 
 mod designs;
@@ -54,6 +54,7 @@ enum Opening {
     AllToAll,
     Relay,
     Digests,
+    Folded,
 }
 
 #[derive(Clone, Copy, Parser)]
