@@ -182,7 +182,7 @@ test("whoever takes the port of an agent that has gone is sent no bid", async (c
     response.setHeader("Countersign", request.headers.authorization.replace("Bearer ", "")).end(status);
   });
   await once(squatter.listen(new URL(address).port, "127.0.0.1"), "listening");
-  context.after(() => squatter.close());
+  squatter.unref();
   await see("#trouble", "This page is not signed in.");
   await bid(null, { linehaul: 200, fuel: 1, transit: 1 });
   await see("#panel .outcome", "Nothing was sent");
