@@ -470,3 +470,17 @@ fn a_book_that_has_a_sheet_twice_is_not_held() {
     let sheet = bench.sheet(0, 1);
     assert!(!is_held(&mut bench, vec![sheet; 2]));
 }
+
+/// No timer runs before the restarts, so the lists are on the disks only if the holds put them there.
+#[test]
+fn holders_still_have_a_book_after_a_power_cut_that_its_author_does_not_survive() {
+    let mut bench = Bench::new(0);
+    let sheet = bench.sheet(0, 1);
+    (bench.nodes[5].is_up, bench.nodes[6].is_up) = (false, false);
+    bench.submit(&sheet, [0]);
+    bench.close(0..5);
+    assert_eq!(bench.ledger.seals(SHARD).len(), 5);
+    bench.nodes[0].is_up = false;
+    (1..7).for_each(|operator| bench.restart(operator, usize::MAX, Start::Restarted { grace: Some(TICK) }));
+    assert_eq!(bench.agreed(), [bench.id(&sheet)].into());
+}

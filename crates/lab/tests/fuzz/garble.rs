@@ -2,7 +2,7 @@
 
 use bulkhead_host::Rng;
 use bulkhead_simulator::damage::{awkward_number, damaged};
-use rand::{RngExt, seq::IteratorRandom};
+use rand::{RngExt, distr::weighted::WeightedIndex, seq::IteratorRandom};
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::Value as Json;
 
@@ -18,6 +18,22 @@ pub fn garbled<T: Serialize + DeserializeOwned>(value: &T, random: &mut Rng) -> 
     })
 }
 
+/// How many kinds of thing can be changed in it. Items of one list count once, or bytes would outweigh all else.
+fn parts(json: &Json) -> usize {
+    match json {
+        Json::Object(fields) => fields.values().map(parts).sum::<usize>().max(1),
+        Json::Array(items) => 1 + items.iter().map(parts).max().unwrap_or(0),
+        _ => 1,
+    }
+}
+
+/// By its parts, so that a deep field is changed as often as a shallow one.
+fn choose<'a>(values: impl Iterator<Item = &'a mut Json>, random: &mut Rng) -> Option<&'a mut Json> {
+    let mut values: Vec<_> = values.collect();
+    let weights = WeightedIndex::new(values.iter().map(|value| parts(value))).ok()?;
+    Some(values.swap_remove(random.sample(weights)))
+}
+
 fn garble(json: &mut Json, random: &mut Rng) -> Option<()> {
     match json {
         Json::Null => *json = awkward_number(0, random).into(),
@@ -26,16 +42,16 @@ fn garble(json: &mut Json, random: &mut Rng) -> Option<()> {
         // Most strings are hashes and signatures in hex.
         Json::String(text) if random.random() => *text = text.chars().rev().collect(),
         Json::String(text) => *text = String::from_utf8_lossy(&damaged(text.as_bytes(), random)).into(),
-        Json::Object(fields) => garble(fields.values_mut().choose(random)?, random)?,
+        Json::Object(fields) => garble(choose(fields.values_mut(), random)?, random)?,
         Json::Array(items) => {
             let place = (0..items.len()).choose(random)?;
-            match random.random_range(0..12) {
+            match random.random_range(0..8 + 4 * parts(&items[place])) {
                 0 => items.clear(),
                 1 => items.truncate(place),
                 2 => drop(items.remove(place)),
                 3 => items.extend(vec![items[place].clone(); random.random_range(1..10)]),
                 4 => items.reverse(),
-                _ => garble(&mut items[place], random)?,
+                _ => garble(choose(items.iter_mut(), random)?, random)?,
             }
         }
     }

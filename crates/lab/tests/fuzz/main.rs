@@ -5,6 +5,7 @@
 
 mod disk;
 mod garble;
+mod record;
 mod sheets;
 mod wire;
 

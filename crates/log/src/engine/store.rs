@@ -222,11 +222,13 @@ mod tests {
     #[test]
     fn a_damaged_length_is_refused_and_not_allocated() {
         Simulation::new(0).run(async |world| {
-            let machine = world.machine("a");
-            let mut store = Store::open(&machine.boot()).await.unwrap();
-            store.journal.append(codec::encode(&Change::Resize { name: "view".into(), length: usize::MAX }));
-            store.journal.sync().await.unwrap();
-            assert!(matches!(Store::open(&machine.boot()).await, Err(Error::Damaged(_))));
+            for (name, length) in [("a", 64 << 20), ("b", usize::MAX)] {
+                let machine = world.machine(name);
+                let mut store = Store::open(&machine.boot()).await.unwrap();
+                store.journal.append(codec::encode(&Change::Resize { name: "view".into(), length }));
+                store.journal.sync().await.unwrap();
+                assert!(matches!(Store::open(&machine.boot()).await, Err(Error::Damaged(_))));
+            }
         });
     }
 
