@@ -23,6 +23,9 @@ def copy_tree(tree):
         if not copy.exists() or copy.read_bytes() != content:
             copy.parent.mkdir(parents=True, exist_ok=True)
             copy.write_bytes(content)
+    for copy in tree.glob("crates/**/*.rs"):
+        if not (ROOT / copy.relative_to(tree)).exists():
+            copy.unlink()
 
 
 def run(command, tree):
