@@ -11,7 +11,11 @@ use serde::{Serialize, de::DeserializeOwned};
 pub struct Malformed;
 
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
-    postcard::to_stdvec(value).expect("every sequence that we encode knows its length").into()
+    append(Vec::new(), value).into()
+}
+
+pub(crate) fn append<T: Serialize + ?Sized>(to: Vec<u8>, value: &T) -> Vec<u8> {
+    postcard::to_extend(value, to).expect("every sequence that we encode knows its length")
 }
 
 /// Decodes exactly one value. What it allocates is bounded by a multiple of the input's length.

@@ -37,12 +37,13 @@ pub async fn fill(live: &Live, computation: &Computation, bids: &Mutex<Vec<usize
             worker.host.sleep(LULL).await;
         }
         worker.view.until(|view| post.listing(view, live.window.round).len() > 0).await;
-        let (mut ands, mut reserve) =
-            (post.archive.usual_ands(live.window.stage) / 10 * 11, Reserve::default());
+        let usual = post.archive.usual_ands(live.window.stage);
+        let (mut ands, mut reserve) = (usual / 10 * 11, Reserve::default());
         loop {
             ands = ands.max(estimate().await / 4 * 5).min(ANDS_MAX);
             computation.want(ands);
-            reserve.grow(&worker.host, ands).await;
+            // The allocator has kept what the last round used.
+            reserve.grow(&worker.host, ands.saturating_sub(usual / 4 * 5)).await;
             worker.host.sleep(REVIEW).await;
         }
     };
