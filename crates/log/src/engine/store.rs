@@ -17,8 +17,8 @@ use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, io, sync::Arc};
 
 const PREFIX: &str = "log-votes-";
-/// A journal of this size, some hundreds of views, is replaced by one that starts with what is left.
-const JOURNAL_BYTES_MAX: usize = 4 << 20;
+/// A journal of this size, many dozens of views, is replaced by one that starts with what is left.
+const JOURNAL_BYTES_MAX: usize = 1 << 20;
 
 type Files = BTreeMap<String, Vec<u8>>;
 
