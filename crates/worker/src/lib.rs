@@ -62,6 +62,8 @@ impl Config {
 pub struct Health {
     /// It hears from its control node, and takes bids for every shard that it has begun to serve.
     pub ready: bool,
+    /// How many windows it has finished, on average over its shards.
+    pub windows: u64,
     pub counters: Counters,
 }
 

@@ -102,9 +102,11 @@ impl Worker {
         let (posts, sent_bytes) = (self.posts(), self.host.sent_bytes());
         let triples_ready = posts.iter().map(|post| post.triples_ready()).sum();
         let is_fed = self.control.lock().as_ref().is_some_and(|control| !control.is_closed());
+        let counters = Counters { triples_ready, sent_bytes, ..*self.counters.lock() };
         Health {
             ready: is_fed && posts.iter().all(|post| post.is_serving()),
-            counters: Counters { triples_ready, sent_bytes, ..*self.counters.lock() },
+            windows: (counters.shards_computed + counters.shards_adopted) / posts.len().max(1) as u64,
+            counters,
         }
     }
 

@@ -7,6 +7,9 @@ use bulkhead_worker::{Config, Health};
 use std::path::PathBuf;
 use tokio::sync::watch;
 
+/// Freed memory goes back to the system after so many windows, so that one backlog does not set a worker's size.
+const WINDOWS_KEPT: u64 = 16;
+
 /// Run one of an operator's workers.
 ///
 /// It takes bids, and clears the shards that its control node gives it. It may be stopped at any moment, and
@@ -44,13 +47,17 @@ pub fn run_on(arguments: Arguments, wrap: impl FnOnce(Host, &SecretKey, &Operato
         heavy: heavy_threads.unwrap_or(cores),
     };
     let (process, runtime) = (&operator.workers[index], Runtime::new(threads)?);
+    runtime.on_idle(share_freed_memory);
     let host = wrap(runtime.host(&process.folder), &key, &operator);
     supervisor::attend(&host);
     let (publish, health) = watch::channel(Health::default());
-    let worker =
-        bulkhead_worker::run_watched(host, config, key, move |health| publish.send_modify(|it| *it = health));
+    let worker = bulkhead_worker::run_watched(host, config, key, move |health| {
+        if publish.send_replace(health).windows / WINDOWS_KEPT != health.windows / WINDOWS_KEPT {
+            return_freed_memory();
+        }
+    });
     let read = move || {
-        let Health { ready, counters } = *health.borrow();
+        let Health { ready, counters, .. } = *health.borrow();
         node::of_worker(ready, &counters)
     };
     runtime.block_on(node::run(process, worker, read))
@@ -65,4 +72,18 @@ fn keep_freed_memory() {
     const HALF_AN_HOUR_MS: std::ffi::c_long = 30 * 60 * 1000;
     // SAFETY: this stores an integer in the allocator's table, and no other thread has started yet.
     unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY, HALF_AN_HOUR_MS) }
+}
+
+/// A thread keeps what others have freed for it until it next allocates. Unless it lets go, a worker comes to hold
+/// the most that each thread has ever needed, all at once. The pages stay with the process.
+#[expect(unsafe_code, reason = "the allocator has no safe interface for this")]
+fn share_freed_memory() {
+    // SAFETY: any thread may call this at any time.
+    unsafe { libmimalloc_sys::mi_collect(false) }
+}
+
+#[expect(unsafe_code, reason = "the allocator has no safe interface for this")]
+fn return_freed_memory() {
+    // SAFETY: any thread may call this at any time.
+    unsafe { libmimalloc_sys::mi_collect(true) }
 }

@@ -60,6 +60,11 @@ impl Runtime {
         Ok(Self { light: Some(light), scheduler: Arc::new(scheduler) })
     }
 
+    /// Has each heavy thread call `tidy` whenever it has run out of work for a while. Only the first is kept.
+    pub fn on_idle(&self, tidy: fn()) {
+        self.scheduler.heavy.on_idle.set(tidy).ok();
+    }
+
     /// A host that keeps its journals in `folder`, which is made when it is first needed.
     pub fn host(&self, folder: impl AsRef<Path>) -> Host {
         self.host_on(Arc::new(disk::Folder::new(Some(folder.as_ref().into()))))

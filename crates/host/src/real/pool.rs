@@ -11,15 +11,20 @@ use parking_lot::Mutex;
 use std::{
     collections::VecDeque,
     io,
-    sync::Arc,
+    sync::{Arc, OnceLock},
     thread::{self, Thread},
+    time::{Duration, Instant},
 };
 use tokio::runtime::Handle;
+
+/// Longer than the waits within one computation.
+const IDLE_AFTER: Duration = Duration::from_millis(200);
 
 pub struct HeavyPool {
     /// `None` once the pool has stopped.
     queue: Mutex<Option<Queue>>,
     threads: usize,
+    pub on_idle: OnceLock<fn()>,
 }
 
 #[derive(Default)]
@@ -30,7 +35,8 @@ struct Queue {
 
 impl HeavyPool {
     pub fn start(threads: usize, light: &Handle) -> io::Result<Arc<Self>> {
-        let pool = Arc::new(Self { queue: Mutex::new(Some(Queue::default())), threads });
+        let pool =
+            Arc::new(Self { queue: Mutex::new(Some(Queue::default())), threads, on_idle: OnceLock::new() });
         for _ in 0..threads {
             let (pool, light) = (pool.clone(), light.clone());
             thread::Builder::new().name("heavy".into()).spawn(move || {
@@ -71,6 +77,10 @@ impl HeavyPool {
         sleeper.inspect(Thread::unpark);
     }
 
+    fn is_asleep(&self, thread: &Thread) -> bool {
+        self.queue.lock().iter().flat_map(|queue| &queue.sleepers).any(|sleeper| sleeper.id() == thread.id())
+    }
+
     fn next(&self) -> Option<Runnable> {
         let me = thread::current();
         loop {
@@ -83,7 +93,14 @@ impl HeavyPool {
             }
             queue.sleepers.push(me.clone());
             drop(guard);
-            thread::park();
+            let idle_at = Instant::now() + IDLE_AFTER;
+            thread::park_timeout(IDLE_AFTER);
+            if Instant::now() >= idle_at && self.is_asleep(&me) {
+                self.on_idle.get().inspect(|tidy| tidy());
+                if self.is_asleep(&me) {
+                    thread::park();
+                }
+            }
         }
     }
 }
