@@ -16,9 +16,11 @@ const LIMITS: Limits = Limits { frame_bytes: 64 << 20, queue_bytes: 16 << 20 };
 const PAUSE_MIN: Duration = Duration::from_millis(50);
 const PAUSE_MAX: Duration = Duration::from_secs(2);
 const CONNECT_PATIENCE: Duration = Duration::from_secs(15);
-/// A gateway that has been silent for this long is asked for a sign of life.
+/// A gateway that owes an answer and has been silent for this long is asked for a sign of life.
 const SILENCE: Duration = Duration::from_secs(4);
-/// After so many silences in a row it is given up for the next.
+/// One that owes nothing is left alone for so many silences. Thousands of bidders may share it.
+const IDLE_SILENCES: u32 = 12;
+/// After so many silences in a row that are not idle, it is given up for the next.
 const SILENCES_MAX: u32 = 3;
 
 pub(crate) struct Line {
@@ -62,18 +64,22 @@ impl Line {
         // Looking is not free for a gateway with hundreds of bidders, and gains little if it is the only one.
         let silence = if self.contact.gateways.len() > 1 { SILENCE } else { SILENCE * 4 };
         let mut check = self.host.sleep(self.host.rng().random_range(Duration::ZERO..silence));
-        let mut silences = 0;
+        let (mut silences, mut idle, mut heard_at_business) = (0, 0, self.board.business());
         loop {
             tokio::select! {
                 biased;
                 frame = link.receiver.recv() => {
-                    silences = 0;
+                    (silences, idle, heard_at_business) = (0, 0, self.board.business());
                     self.dispatch(codec::decode(&frame?).ok()?).await?;
                 }
                 () = &mut check => {
                     match silences {
                         0 => {}
                         SILENCES_MAX => return None,
+                        _ if idle < IDLE_SILENCES && heard_at_business == self.board.business() => {
+                            (idle, check) = (idle + 1, self.host.sleep(SILENCE));
+                            continue;
+                        }
                         _ => drop(link.sender.send(codec::encode(&Request::Calendar))),
                     }
                     silences += 1;

@@ -33,7 +33,7 @@ use std::{
 /// So many results are opened by one heavy task. Fewer are opened on the spot.
 const CHUNK: usize = 128;
 /// An operator remembers who is watching, so there is seldom a need to say it again.
-const WATCH_PAUSES: RangeInclusive<Duration> = Duration::from_millis(250)..=Duration::from_secs(16);
+const WATCH_PAUSES: RangeInclusive<Duration> = Duration::from_millis(250)..=Duration::from_secs(64);
 const FETCH_PAUSES: RangeInclusive<Duration> = Duration::from_secs(4)..=Duration::from_secs(16);
 /// How long one operator has to send a large excerpt before another is asked as well.
 const HEDGE: Duration = Duration::from_millis(750);

@@ -29,6 +29,8 @@ struct State<Reply> {
     lines: BTreeMap<OperatorId, Sender>,
     questions: BTreeMap<u64, Question<Reply>>,
     asked: u64,
+    /// How many frames have been sent that are not questions.
+    sent: u64,
     random: Rng,
 }
 
@@ -45,8 +47,13 @@ struct Question<Reply> {
 
 impl<Reply> Switchboard<Reply> {
     pub fn new(host: Host, committee: Committee) -> Arc<Self> {
-        let state =
-            State { lines: BTreeMap::new(), questions: BTreeMap::new(), asked: 0, random: host.rng() };
+        let state = State {
+            lines: BTreeMap::new(),
+            questions: BTreeMap::new(),
+            asked: 0,
+            sent: 0,
+            random: host.rng(),
+        };
         Arc::new(Self { host, committee, state: Mutex::new(state) })
     }
 
@@ -70,7 +77,15 @@ impl<Reply> Switchboard<Reply> {
 
     /// False if the frame was dropped at once.
     pub fn send(&self, operator: OperatorId, frame: Bytes) -> bool {
-        self.state.lock().lines.get(&operator).is_some_and(|line| line.send(frame))
+        let mut state = self.state.lock();
+        state.sent += 1;
+        state.lines.get(&operator).is_some_and(|line| line.send(frame))
+    }
+
+    /// Grows with everything new that is asked or sent.
+    pub fn business(&self) -> u64 {
+        let state = self.state.lock();
+        state.asked + state.sent
     }
 
     /// Hands a reply to those who wait for it. If nobody does, it is dropped.

@@ -23,7 +23,11 @@ const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(10);
 /// A handshake is abandoned once so many more have begun, so stalling strangers cannot lock others out.
 const HANDSHAKES_MAX: usize = 4096;
 /// The kernel's own probes find a peer that has vanished, so an idle link never wakes the process.
-const SILENCE_BEFORE_PROBES: Duration = Duration::from_secs(5);
+/// They are rare, since a gateway has thousands of idle links.
+const SILENCE_BEFORE_PROBES: Duration = Duration::from_secs(60);
+/// How long what was sent may go unacknowledged.
+#[cfg(target_os = "linux")]
+const ACKNOWLEDGEMENT_PATIENCE: Duration = Duration::from_secs(15);
 
 pub struct Tcp;
 
@@ -69,7 +73,7 @@ fn tune(socket: &TcpStream) -> io::Result<()> {
     let socket = SockRef::from(socket);
     // Without this a connection backs off for minutes during a partition, and idles long after it.
     #[cfg(target_os = "linux")]
-    socket.set_tcp_user_timeout(Some(3 * SILENCE_BEFORE_PROBES))?;
+    socket.set_tcp_user_timeout(Some(ACKNOWLEDGEMENT_PATIENCE))?;
     socket.set_tcp_keepalive(
         &TcpKeepalive::new().with_time(SILENCE_BEFORE_PROBES).with_interval(Duration::from_secs(2)),
     )

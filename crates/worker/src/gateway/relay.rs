@@ -22,8 +22,8 @@ use std::{
     time::Duration,
 };
 
-const SPACING_A_SIBLING: Duration = Duration::from_millis(1);
-const SPACING_MAX: Duration = Duration::from_millis(40);
+const SPACING_A_SIBLING: Duration = Duration::from_millis(2);
+const SPACING_MAX: Duration = Duration::from_millis(50);
 /// About how long a shard takes to check a sheet, sync it and sign for it.
 const RECEIPT_TIME: Duration = Duration::from_millis(15);
 
