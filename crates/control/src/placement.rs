@@ -8,6 +8,7 @@
 //! - A lost worker's shards go to the least loaded of its siblings.
 //! - A draining worker's shards go likewise, and a worker with two shards more than a sibling gives one up.
 //!   Before such a move we give notice, and if the way is not clear we withdraw it for a random time.
+//!   It also waits until the shard is served where it is: after two moves in a row, no disk has all of it.
 
 use bulkhead_primitives::{DeploymentId, Time};
 use rand::{Rng, RngExt};
@@ -42,6 +43,8 @@ pub(crate) struct Survey<'a> {
     pub workers: &'a [(&'a str, Health)],
     /// Whether the shard can move without leaving it short of operators.
     pub may_move: &'a dyn Fn(Post) -> bool,
+    /// Whether its home has caught up with it, or there is nothing to catch up with.
+    pub is_at_home: &'a dyn Fn(Post) -> bool,
 }
 
 impl Layout {
@@ -71,6 +74,7 @@ impl Layout {
         match survey.workers.iter().find(|(worker, _)| worker == home)?.1 {
             Health::Lost => Some((target, true)),
             Health::Awaited => None,
+            Health::Alive if !(survey.is_at_home)(post) => None,
             Health::Alive => (self.draining.contains(home) || self.load(home) > self.load(target) + 1)
                 .then_some((target, false)),
         }
@@ -128,9 +132,22 @@ mod tests {
     use rand::{SeedableRng, rngs::StdRng};
 
     fn loads_after(workers: &[(&str, Health)], draining: &[&str], may_move: bool) -> Vec<usize> {
+        loads_when(workers, draining, may_move, true)
+    }
+
+    fn loads_when(
+        workers: &[(&str, Health)],
+        draining: &[&str],
+        may_move: bool,
+        is_at_home: bool,
+    ) -> Vec<usize> {
         let mut layout = Layout::default();
-        let first =
-            Survey { now: Time::default(), workers: &[("a", Awaited), ("b", Alive)], may_move: &|_| true };
+        let first = Survey {
+            now: Time::default(),
+            workers: &[("a", Awaited), ("b", Alive)],
+            may_move: &|_| true,
+            is_at_home: &|_| true,
+        };
         assert!((0..6).all(|index| layout.settle((0, index), &first)));
         layout.draining = draining.iter().map(|worker| worker.to_string()).collect();
         let (mut mover, mut random) = (Mover::new(Duration::from_secs(1)), StdRng::from_seed([0; 32]));
@@ -139,6 +156,7 @@ mod tests {
                 now: Time::default() + Duration::from_secs(second),
                 workers,
                 may_move: &|_| may_move,
+                is_at_home: &|_| is_at_home,
             };
             mover.step(&mut layout, &survey, &mut random);
         }
@@ -151,6 +169,12 @@ mod tests {
         assert_eq!(loads_after(&[("a", Alive), ("b", Alive), ("c", Alive)], &[], true), [2, 2, 2]);
         assert_eq!(loads_after(&[("a", Lost), ("b", Alive)], &[], true), [0, 6]);
         assert_eq!(loads_after(&[("a", Alive), ("b", Alive)], &["b"], true), [6, 0]);
+    }
+
+    #[test]
+    fn a_shard_that_is_still_rebuilding_moves_only_if_its_worker_is_lost() {
+        assert_eq!(loads_when(&[("a", Alive), ("b", Alive), ("c", Alive)], &["b"], true, false), [3, 3, 0]);
+        assert_eq!(loads_when(&[("a", Lost), ("b", Alive)], &[], true, false), [0, 6]);
     }
 
     #[test]

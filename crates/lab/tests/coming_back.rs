@@ -18,20 +18,34 @@ async fn until(cluster: &Cluster, holds: impl Fn() -> bool) {
     }
 }
 
-/// Two operators go down just as a third's shard moves. Only its old disk can make the fifth.
 #[test]
 fn a_shard_that_cannot_rebuild_after_a_move_takes_over_the_old_disk() {
+    move_as_two_fall(true, |cluster, old| cluster.machine(old).crash(), |cluster, old| cluster.boot(old));
+}
+
+#[test]
+fn a_worker_that_was_only_paused_hands_its_disk_over_without_a_grace_period() {
+    move_as_two_fall(
+        false,
+        |cluster, old| cluster.machine(old).pause(),
+        |cluster, old| cluster.machine(old).resume(),
+    );
+}
+
+/// Two operators go down just as a third's shard moves. Only its old disk can make the fifth.
+fn move_as_two_fall(grace: bool, stop: fn(&Cluster, &Member), start: fn(&Cluster, &Member)) {
     let workload = Arbitrary { rounds: 8, auctions: 2, members: 2, ..Arbitrary::default() };
-    let scenario = Scenario::calm().deploying(LANE, |interface| workload.generate(interface)).unwrap();
+    let mut scenario = Scenario::calm().deploying(LANE, |interface| workload.generate(interface)).unwrap();
+    scenario.policy.grace = grace;
     let script = async |cluster: &Cluster| {
         let (world, old, new) = (&cluster.world, worker(0, 0), worker(0, 1));
         let fallen = [worker(5, 0), worker(5, 1), worker(6, 0), worker(6, 1)];
         until(cluster, || !cluster.history.facts().fates.is_empty()).await;
-        cluster.machine(&old).crash();
+        stop(cluster, &old);
         fallen.iter().for_each(|peer| world.cut(&cluster.machine(peer), &cluster.machine(&new)));
         until(cluster, || world.paths().contains_key("shard-moved")).await;
         fallen.iter().for_each(|peer| cluster.machine(peer).crash());
-        cluster.boot(&old);
+        start(cluster, &old);
         until(cluster, || cluster.unfinished_bidders().is_empty()).await;
         for peer in &fallen {
             world.mend(&cluster.machine(peer), &cluster.machine(&new));

@@ -55,6 +55,12 @@ fn a_move_is_not_a_lost_disk() {
     passes([2_228, 3_078]);
 }
 
+/// A paused worker's shard moved, and moved back before it was rebuilt, while a cheater kept silent.
+#[test]
+fn a_pause_is_not_a_lost_disk() {
+    passes([183]);
+}
+
 /// The simulation's own mistakes: its bidders skipped windows after a restart, and its deadline could fall
 /// before the faults had ended.
 #[test]

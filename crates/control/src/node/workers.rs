@@ -282,7 +282,10 @@ impl Node {
         let mut homeless: Vec<Post> =
             deployments.iter().flat_map(posts).filter(|post| !layout.homes.contains_key(post)).collect();
         let workers = self.workers.health(now, Duration::from_millis(self.seat.config.policy.worker_lost_ms));
-        homeless.retain(|&post| layout.settle(post, &Survey { now, workers: &workers, may_move: &|_| true }));
+        homeless.retain(|&post| {
+            layout
+                .settle(post, &Survey { now, workers: &workers, may_move: &|_| true, is_at_home: &|_| true })
+        });
         self.announce_homes(&homeless).await
     }
 
@@ -357,7 +360,13 @@ impl Node {
             });
             self.workers.fresh.get(&post) == Some(&None) || says.filter(|serving| **serving).count() >= quorum
         };
-        let survey = Survey { now, workers: &workers, may_move: &may_move };
+        let homes = &self.vault.contents.layout.homes;
+        let served: BTreeSet<Post> = (self.workers.all.iter())
+            .flat_map(|worker| worker.serving.iter().filter(|post| homes.get(post) == Some(&worker.address)))
+            .copied()
+            .collect();
+        let is_at_home = |post| served.contains(&post) || self.workers.fresh.get(&post) == Some(&None);
+        let survey = Survey { now, workers: &workers, may_move: &may_move, is_at_home: &is_at_home };
         self.workers.mover.step(&mut self.vault.contents.layout, &survey, &mut self.seat.host.rng())
     }
 

@@ -21,7 +21,7 @@ use bulkhead_protocol::{
 };
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::sync::mpsc;
 
 /// How much mail is read before its effects are carried out.
@@ -31,8 +31,8 @@ pub enum Mail {
     Sheets(Arc<Account>, Vec<InspectedSheet>, Room),
     MySheets(Arc<Account>),
     Peer(OperatorId, Message, Room),
-    /// The journal that a sibling kept of this window, before the shard moved here.
-    Inherit(Vec<Bytes>),
+    /// The journal that a sibling kept of this window, before the shard moved here, and its grace period.
+    Inherit(Vec<Bytes>, Option<Duration>),
     Close,
     /// The window's record is stored, so its journal can go.
     Finish,
@@ -171,9 +171,7 @@ impl Clerk {
                     self.intake.offer(known, ledger);
                 }
             }
-            Mail::Inherit(journal) => {
-                self.intake.inherit(&journal, self.live.post.worker.config.grace, ledger)
-            }
+            Mail::Inherit(journal, grace) => self.intake.inherit(&journal, grace, ledger),
             Mail::Close => self.intake.close(ledger),
             Mail::Finish => self.finished = true,
         }

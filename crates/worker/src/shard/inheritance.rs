@@ -4,6 +4,9 @@
 //! two operators are faulty already, there may never be five, though nothing was lost: the old disk is still
 //! there. So a worker that has a whole disk for a shard that is no longer its own offers it to the new home,
 //! which then stands where any restarted worker does.
+//!
+//! A process that itself served the life just before the heir's has not restarted since, so its disk cannot be an
+//! old copy. The heir then goes on as after a grace period, even where that is turned off.
 
 use super::{
     Post,
@@ -18,6 +21,7 @@ use crate::{
 };
 use bulkhead_host::Link;
 use bulkhead_primitives::{DeploymentId, Window, codec};
+use bulkhead_protocol::incarnation::Life;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -39,14 +43,20 @@ pub enum Need {
 /// The records of each window's intake.
 type Estate = BTreeMap<Window, Vec<Bytes>>;
 
-/// Offers what this disk has of a shard, until its new home needs nothing that it could give.
-pub async fn bequeath(worker: Arc<Worker>, deployment: DeploymentId, index: u16) -> Result<(), Error> {
+/// Offers what this disk has of a shard, until its new home needs nothing that it could give. `served` is the
+/// life in which this very process was serving it, if it was.
+pub async fn bequeath(
+    worker: Arc<Worker>,
+    deployment: DeploymentId,
+    index: u16,
+    served: Option<Life>,
+) -> Result<(), Error> {
     worker.host.sleep(PAUSE).await;
     let Some(mark) = Mark::left_behind(&worker, deployment, index).await? else { return Ok(()) };
     loop {
         match worker.host.timeout(PATIENCE, offer(&worker, deployment, index)).await.flatten() {
             Some((Need::DiskThatSaw(gap), mut link)) if mark.has_seen(gap) => {
-                link.sender.send(codec::encode(&estate(&worker, deployment, index).await?));
+                link.sender.send(codec::encode(&(served, estate(&worker, deployment, index).await?)));
                 worker.host.timeout(PATIENCE, link.receiver.recv()).await;
             }
             Some((Need::DiskThatSaw(_) | Need::Nothing, _)) => return Ok(()),
@@ -74,12 +84,19 @@ async fn estate(worker: &Worker, deployment: DeploymentId, index: u16) -> Result
 }
 
 impl Post {
+    pub fn life_in_service(&self) -> Option<Life> {
+        self.life.get().copied().filter(|_| self.is_serving())
+    }
+
     /// Answers a sibling's offer.
     pub async fn inherit(&self, mut link: Link) -> Option<()> {
         let need = *self.need.lock();
         link.sender.send(codec::encode(&need));
         link.receiver.limit_frames(SIBLING_LIMITS.frame_bytes);
-        let mut estate: Estate = codec::decode(&link.receiver.recv().await?).ok()?;
+        let (served, mut estate): (Option<Life>, Estate) =
+            codec::decode(&link.receiver.recv().await?).ok()?;
+        let is_current = served.is_some() && served == self.life.get()?.checked_sub(1);
+        let grace = if is_current { Some(Duration::ZERO) } else { self.worker.config.grace };
         tracing::info!(
             path = "shard-inherited",
             deployment = self.deployment,
@@ -88,7 +105,7 @@ impl Post {
         );
         // Where the sibling has no journal it promised nothing, or the window is published.
         for (window, mailbox) in self.live.read(Clone::clone) {
-            mailbox.desk.send(Mail::Inherit(estate.remove(&window).unwrap_or_default())).await.ok();
+            mailbox.desk.send(Mail::Inherit(estate.remove(&window).unwrap_or_default(), grace)).await.ok();
         }
         *self.need.lock() = Need::Nothing;
         Some(())

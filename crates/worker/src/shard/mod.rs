@@ -35,7 +35,7 @@ use bulkhead_primitives::{DeploymentId, OperatorId, Shard, Window, codec};
 use bulkhead_protocol::{
     bidder::Request,
     feed::Served,
-    incarnation::Scope,
+    incarnation::{Life, Scope},
     ledger::Stand,
     motion::Program,
     results::Publication,
@@ -49,7 +49,7 @@ use parking_lot::Mutex;
 use std::{
     collections::BTreeMap,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, Ordering},
     },
     time::Duration,
@@ -71,6 +71,7 @@ pub struct Post {
     live: Latest<BTreeMap<Window, Arc<Mailbox>>>,
     archive: Archive,
     downloads: adoption::Downloads,
+    life: OnceLock<Life>,
     serving: AtomicBool,
     need: Mutex<Need>,
 }
@@ -125,6 +126,7 @@ impl Post {
             live: Latest::default(),
             archive,
             downloads: Default::default(),
+            life: OnceLock::new(),
             serving: AtomicBool::new(false),
             need: Mutex::default(),
         });
@@ -143,6 +145,7 @@ impl Post {
     async fn live_once(self: &Arc<Self>, served: Served) -> Result<(), Error> {
         let (worker, scope) = (&self.worker, Scope::Shard { deployment: self.deployment, index: self.index });
         let (mark, life) = life::begin(worker, self.deployment, self.index, served).await?;
+        self.life.set(life).ok();
         let mut view = worker.view();
         let first_fresh_round =
             if life == 0 { 0 } else { view.deployment(self.deployment).first_future_round() };
