@@ -20,7 +20,8 @@ async fn until(cluster: &Cluster, holds: impl Fn() -> bool) {
 
 #[test]
 fn a_shard_that_cannot_rebuild_after_a_move_takes_over_the_old_disk() {
-    move_as_two_fall(true, |cluster, old| cluster.machine(old).crash(), |cluster, old| cluster.boot(old));
+    move_as_two_fall(true, |cluster, old| cluster.machine(old).crash(), |cluster, old| cluster.boot(old))
+        .unwrap();
 }
 
 #[test]
@@ -29,13 +30,18 @@ fn a_worker_that_was_only_paused_hands_its_disk_over_without_a_grace_period() {
         false,
         |cluster, old| cluster.machine(old).pause(),
         |cluster, old| cluster.machine(old).resume(),
-    );
+    )
+    .unwrap();
 }
 
 /// Two operators go down just as a third's shard moves. Only its old disk can make the fifth.
-fn move_as_two_fall(grace: bool, stop: fn(&Cluster, &Member), start: fn(&Cluster, &Member)) {
+fn move_as_two_fall(
+    grace: bool,
+    stop: fn(&Cluster, &Member),
+    start: fn(&Cluster, &Member),
+) -> anyhow::Result<()> {
     let workload = Arbitrary { rounds: 8, auctions: 2, members: 2, ..Arbitrary::default() };
-    let mut scenario = Scenario::calm().deploying(LANE, |interface| workload.generate(interface)).unwrap();
+    let mut scenario = Scenario::calm().deploying(LANE, |interface| workload.generate(interface))?;
     scenario.policy.grace = grace;
     let script = async |cluster: &Cluster| {
         let (world, old, new) = (&cluster.world, worker(0, 0), worker(0, 1));
@@ -52,8 +58,9 @@ fn move_as_two_fall(grace: bool, stop: fn(&Cluster, &Member), start: fn(&Cluster
             cluster.boot(peer);
         }
     };
-    let staged = stage(0, Scenario { workers: 2, ..scenario }, script).unwrap();
+    let staged = stage(0, Scenario { workers: 2, ..scenario }, script)?;
     assert_eq!(staged.took("shard-inherited"), 1);
+    Ok(())
 }
 
 /// No disk that took the first round's bids is left when it closes.
