@@ -56,6 +56,24 @@ Triples, opened all to all. The case that counts is two faulty.
   We left them because each layer then waits for two *particular* peers. Getting round a slow one takes a timer and a way to change
   peers, on the very path where a cheater can now cost us nothing.
 
+## Later: half the bytes, and nobody to wait for
+
+What we held against digests can be avoided. Cut a vector into halves u and v. Operator x sends everyone u + x²v, and the hash of v.
+Any four peers and the receiver's own shares then fix both polynomials, and the four hashes check them. So the rule is what it was,
+five operators on one polynomial, with no timer and no particular peer. A peer learns nothing that the whole vector did not tell it.
+
+The experiment has it as `folded`. An operator's CPU-ms after the close, back to back on a machine under a load of about 40:
+
+| | all to all | folded | digests |
+| --- | --- | --- | --- |
+| two dead, two runs | 221, 215 | 189, 196 | 193, 194 |
+| healthy, one run | 206 | 220 | |
+| MB, two dead | 50 | 25 | 25 |
+
+That is a tenth of one part of the wait at best, so it stayed an experiment: evidence of a lie would need a second form, and the secrecy
+tests could no longer read what was opened off the wire. On a link of 1 Gbit/s it would save 0.2 s of a normal round, by arithmetic,
+and it replaces digests as the thing to take up there.
+
 ## Wrong guess
 
 That half the bytes would be half the cost. Masks halve them and save a third, because a frame costs much the same whatever its size:
