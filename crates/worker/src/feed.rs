@@ -136,6 +136,7 @@ impl Follower {
             control: subscription.link.as_ref().map(|link| link.sender.clone()).into(),
             posts: Default::default(),
             evidence: Default::default(),
+            rummaging: Default::default(),
             counters: Default::default(),
             failures: failed,
         });

@@ -31,6 +31,9 @@ pub struct Worker {
     pub posts: Mutex<BTreeMap<(DeploymentId, u16), Weak<Post>>>,
     /// Kept until the log names the accused.
     pub evidence: Mutex<BTreeMap<OperatorId, Evidence>>,
+    /// Held while looking for what a sibling's shard left on this disk. There are as many of those as shards, and
+    /// each look at once would take a thread.
+    pub rummaging: tokio::sync::Mutex<()>,
     pub counters: Mutex<Counters>,
     pub failures: mpsc::UnboundedSender<Error>,
 }

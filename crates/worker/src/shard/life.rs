@@ -54,6 +54,7 @@ impl Mark {
         deployment: DeploymentId,
         index: u16,
     ) -> Result<Option<Self>, Error> {
+        let _turn = worker.rummaging.lock().await;
         match worker.host.journals().await?.contains(&journal_name(deployment, index)) {
             true => Self::open(worker, deployment, index).await.map(Some),
             false => Ok(None),
