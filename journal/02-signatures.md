@@ -28,3 +28,17 @@ change to go back.
 
 That any batch beats single checks. With this library a batch of 2 costs three times as much for each
 signature, and a certificate's 5 only break even. Fewer than 6 are checked singly.
+
+## Later: processors without AVX-512
+
+The table above was all from one kind of processor. The machine that we benchmark on turned out to have only AVX2, and there the
+chosen library falls back on plain code, where dalek has vectors. The same EPYC, with the library's AVX-512 switched off, best of 60:
+
+| | sign | verify alone | in a batch of 2 | 5 | 16 | 64 | 256 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| ours, falling back | 23.9 | 54.9 | 134.7 | 74.8 | 54.8 | 37.0 | 15.6 |
+| on dalek | 20.7 | 44.4 | 35.4 | 26.5 | 23.1 | 19.0 | 10.5 |
+
+So in a rush, whose batches have 6 to 64 sheets, batching gained next to nothing. On such processors a batch now goes to dalek. A single
+check still has the last word on any batch that fails. Two operators must never disagree about a sheet, so a test holds both kinds of batch
+to the single check on all 196 small-order cases of ZIP-215, and on keys and scalars that are out of range.

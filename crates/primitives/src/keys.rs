@@ -4,17 +4,17 @@
 
 use crate::{Digest, codec};
 use commonware_codec::{Copying, DecodeExt};
-use commonware_cryptography::{BatchEntry, BatchVerifier};
+use commonware_cryptography::{BatchEntry, BatchVerifier, ed25519};
 use commonware_cryptography_curve25519::signing::{self, SigningKey, VerifyingKey};
 use commonware_parallel::Sequential;
 use rand_core::CryptoRng;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
-use std::{fmt, sync::Arc};
+use std::{collections::BTreeMap, fmt, sync::Arc};
 use zeroize::Zeroizing;
 
 const NAMESPACE: &[u8] = b"bulkhead";
 /// Fewer signatures than this are quicker to check singly.
-const SMALLEST_BATCH: usize = 6;
+const SMALLEST_WIDE_BATCH: usize = 6;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 #[error("not an Ed25519 public key")]
@@ -126,32 +126,63 @@ impl fmt::Debug for Signature {
     }
 }
 
+type Claim<'a> = (&'a PublicKey, Digest, Signature);
+
 /// Says of each signature whether it holds. Far cheaper than checking them singly when all do.
-pub fn verify_together(claims: &[(&PublicKey, Digest, Signature)], random: &mut impl CryptoRng) -> Vec<bool> {
-    if claims.len() >= SMALLEST_BATCH {
-        let parsed: Vec<_> = claims.iter().map(|(key, digest, sig)| (&*key.0, digest, sig.parse())).collect();
-        let all_hold = VerifyingKey::verify_batch(
-            random,
-            &parsed,
-            |_, (public_key, digest, signature)| BatchEntry {
-                namespace: NAMESPACE,
-                message: &digest.0,
-                public_key,
-                signature,
-            },
-            &Sequential,
-        );
-        if all_hold {
-            return vec![true; claims.len()];
-        }
+pub fn verify_together(claims: &[Claim], random: &mut impl CryptoRng) -> Vec<bool> {
+    let all_hold = match has_wide_multiplier() {
+        true => claims.len() >= SMALLEST_WIDE_BATCH && wide_batch_holds(claims, random),
+        false => claims.len() > 1 && narrow_batch_holds(claims, random),
+    };
+    claims.iter().map(|(key, digest, signature)| all_hold || key.verify(digest, signature)).collect()
+}
+
+/// Without one, the library that we use for all else checks a batch at half the speed of the older one.
+fn has_wide_multiplier() -> bool {
+    cfg_select! {
+        target_arch = "x86_64" => is_x86_feature_detected!("avx512ifma"),
+        _ => true,
     }
-    claims.iter().map(|(key, digest, signature)| key.verify(digest, signature)).collect()
+}
+
+fn wide_batch_holds(claims: &[Claim], random: &mut impl CryptoRng) -> bool {
+    let parse = |(key, digest, signature): &Claim| ((*key).clone(), *digest, signature.parse());
+    batch_holds(&claims.iter().map(parse).collect::<Vec<_>>(), |key| &*key.0, random)
+}
+
+fn narrow_batch_holds(claims: &[Claim], random: &mut impl CryptoRng) -> bool {
+    let mut points = BTreeMap::new();
+    let parse = |(key, digest, signature): &Claim| {
+        let decompress = || ed25519::PublicKey::decode(Copying(&key.to_bytes())).ok();
+        let key = points.entry(key.to_bytes()).or_insert_with(decompress).clone()?;
+        Some((key, *digest, ed25519::Signature::decode(Copying(&signature.0)).ok()?))
+    };
+    let parsed: Option<Vec<_>> = claims.iter().map(parse).collect();
+    parsed.is_some_and(|parsed| batch_holds(&parsed, |key| key, random))
+}
+
+fn batch_holds<K: Sync, V: BatchVerifier>(
+    claims: &[(K, Digest, V::Signature)],
+    verifier: fn(&K) -> &V,
+    random: &mut impl CryptoRng,
+) -> bool {
+    V::verify_batch(
+        random,
+        claims,
+        |_, (key, digest, signature)| BatchEntry {
+            namespace: NAMESPACE,
+            message: &digest.0,
+            public_key: verifier(key),
+            signature,
+        },
+        &Sequential,
+    )
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use commonware_cryptography::{Signer, ed25519};
+    use commonware_cryptography::Signer;
 
     #[test]
     fn another_implementation_makes_the_same_keys_and_signatures() {
@@ -171,9 +202,50 @@ mod tests {
         let key: PublicKey = format!("ec{}7f", "ff".repeat(30)).parse().unwrap();
         let (honest, signature) = (SecretKey::from_seed(&[1; 32]), Signature([0; 64]));
         let alone = key.verify(&Digest::ZERO, &signature);
-        let mut claims = vec![(honest.public(), Digest::ZERO, honest.sign(&Digest::ZERO)); SMALLEST_BATCH];
+        let mut claims =
+            vec![(honest.public(), Digest::ZERO, honest.sign(&Digest::ZERO)); SMALLEST_WIDE_BATCH];
         claims.push((&key, Digest::ZERO, signature));
-        assert!((0..64).all(|_| verify_together(&claims, &mut rand::rng())[SMALLEST_BATCH] == alone));
+        assert!((0..64).all(|_| verify_together(&claims, &mut rand::rng())[SMALLEST_WIDE_BATCH] == alone));
+    }
+
+    /// Operators with different processors must agree on which sheets are signed.
+    #[test]
+    fn both_kinds_of_batch_agree_with_a_single_check_on_odd_points_and_scalars() {
+        let number = |low: &str, fill: &str, high: &str| {
+            hex::decode(format!("{low}{}{high}", fill.repeat(30))).unwrap()
+        };
+        // The y of each point of small order, those again with p added where that fits, and one that is no point.
+        let ys = [
+            number("00", "00", "00"),
+            number("01", "00", "00"),
+            number("ec", "ff", "7f"),
+            hex::decode("26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc05").unwrap(),
+            hex::decode("c7176a703d4dd84fba3c0b760d10670f2a2053fa2c39ccc64ec7fd7792ac037a").unwrap(),
+            number("ed", "ff", "7f"),
+            number("ee", "ff", "7f"),
+            number("02", "00", "00"),
+        ];
+        let signed = |y: &Vec<u8>| [0, 0x80].map(|sign| [&y[..31], &[y[31] | sign]].concat());
+        let points: Vec<_> = ys.iter().flat_map(signed).collect();
+        let order = hex::decode("edd3f55c1a631258d69cf7a2def9de1400000000000000000000000000000010").unwrap();
+        let (honest, mut held) = (SecretKey::from_seed(&[1; 32]), 0);
+        for (key, commitment) in points.iter().flat_map(|key| points.iter().map(move |other| (key, other))) {
+            for scalar in [&ys[0], &ys[1], &order] {
+                let key = PublicKey::from_bytes(key).unwrap();
+                let signature = Signature([&commitment[..], scalar].concat().try_into().unwrap());
+                let claims = [
+                    (honest.public(), Digest::ZERO, honest.sign(&Digest::ZERO)),
+                    (&key, Digest::ZERO, signature),
+                ];
+                let (alone, random) = (key.verify(&Digest::ZERO, &signature), &mut rand::rng());
+                assert_eq!(
+                    [wide_batch_holds(&claims, random), narrow_batch_holds(&claims, random)],
+                    [alone; 2]
+                );
+                held += usize::from(alone);
+            }
+        }
+        assert_eq!(held, 14 * 14, "ZIP-215 accepts just these");
     }
 
     #[test]
