@@ -31,7 +31,7 @@ pub(crate) struct Contents {
     /// This disk is known to have been empty or old, and the log has not recorded a new life since.
     pub rebuilding: bool,
     pub layout: Layout,
-    /// The shards that a worker has said it serves, or may have said so to a disk that was lost.
+    /// The shards that a worker has said it serves, or may have served without this disk hearing of it.
     pub served: BTreeSet<Post>,
 }
 

@@ -18,28 +18,64 @@ async fn until(cluster: &Cluster, holds: impl Fn() -> bool) {
     }
 }
 
+fn control(operator: u8) -> Member {
+    Member::Node(Node { operator: OperatorId(operator), worker: None })
+}
+
 #[test]
 fn a_shard_that_cannot_rebuild_after_a_move_takes_over_the_old_disk() {
-    move_as_two_fall(true, |cluster, old| cluster.machine(old).crash(), |cluster, old| cluster.boot(old))
-        .unwrap();
+    let crash = |cluster: &Cluster, old: &Member| cluster.machine(old).crash();
+    assert_eq!(move_as_two_fall(true, crash, async |cluster, old| cluster.boot(old)).unwrap(), 1);
 }
 
 #[test]
 fn a_worker_that_was_only_paused_hands_its_disk_over_without_a_grace_period() {
-    move_as_two_fall(
-        false,
-        |cluster, old| cluster.machine(old).pause(),
-        |cluster, old| cluster.machine(old).resume(),
-    )
-    .unwrap();
+    let pause = |cluster: &Cluster, old: &Member| cluster.machine(old).pause();
+    assert_eq!(
+        move_as_two_fall(false, pause, async |cluster, old| cluster.machine(old).resume()).unwrap(),
+        1
+    );
+}
+
+/// It learns of its heir's life first, and only later that the shard is no longer its own.
+#[test]
+fn so_does_a_worker_that_was_only_cut_off() {
+    let cut = |cluster: &Cluster, old: &Member| {
+        cluster.world.cut(&cluster.machine(&control(0)), &cluster.machine(old));
+        cluster.world.cut(&cluster.machine(old), &cluster.machine(&control(0)));
+    };
+    let mend = async |cluster: &Cluster, old: &Member| {
+        until(cluster, || cluster.world.paths().contains_key("shard-rebuilding")).await;
+        cluster.world.mend(&cluster.machine(&control(0)), &cluster.machine(old));
+        cluster.world.mend(&cluster.machine(old), &cluster.machine(&control(0)));
+        until(cluster, || cluster.world.paths().contains_key("release-shard")).await;
+        assert!(cluster.world.paths().contains_key("displaced"));
+    };
+    assert_eq!(move_as_two_fall(false, cut, mend).unwrap(), 1);
+}
+
+#[test]
+fn an_heir_that_restarts_before_it_has_recovered_is_offered_the_old_disk_again() {
+    let crash = |cluster: &Cluster, old: &Member| cluster.machine(old).crash();
+    let start = async |cluster: &Cluster, old: &Member| {
+        let fourth_peer = cluster.machine(&worker(4, 0));
+        fourth_peer.pause();
+        cluster.boot(old);
+        until(cluster, || cluster.world.paths().contains_key("shard-inherited")).await;
+        cluster.world.sleep(Duration::from_secs(5)).await;
+        cluster.boot(&worker(0, 1));
+        fourth_peer.resume();
+    };
+    assert_eq!(move_as_two_fall(true, crash, start).unwrap(), 2);
 }
 
 /// Two operators go down just as a third's shard moves. Only its old disk can make the fifth.
+/// Says how often that was handed over.
 fn move_as_two_fall(
     grace: bool,
     stop: fn(&Cluster, &Member),
-    start: fn(&Cluster, &Member),
-) -> anyhow::Result<()> {
+    start: impl AsyncFnOnce(&Cluster, &Member),
+) -> anyhow::Result<u64> {
     let workload = Arbitrary { rounds: 8, auctions: 2, members: 2, ..Arbitrary::default() };
     let mut scenario = Scenario::calm().deploying(LANE, |interface| workload.generate(interface))?;
     scenario.policy.grace = grace;
@@ -51,7 +87,7 @@ fn move_as_two_fall(
         fallen.iter().for_each(|peer| world.cut(&cluster.machine(peer), &cluster.machine(&new)));
         until(cluster, || world.paths().contains_key("shard-moved")).await;
         fallen.iter().for_each(|peer| cluster.machine(peer).crash());
-        start(cluster, &old);
+        start(cluster, &old).await;
         until(cluster, || cluster.unfinished_bidders().is_empty()).await;
         for peer in &fallen {
             world.mend(&cluster.machine(peer), &cluster.machine(&new));
@@ -59,8 +95,26 @@ fn move_as_two_fall(
         }
     };
     let staged = stage(0, Scenario { workers: 2, ..scenario }, script)?;
-    assert_eq!(staged.took("shard-inherited"), 1);
-    Ok(())
+    Ok(staged.took("shard-inherited"))
+}
+
+/// The first worker gives receipts, but its control node never hears that it has begun.
+#[test]
+fn a_shard_that_moves_is_rebuilt_even_if_nobody_said_that_they_served_it() {
+    let workload = Arbitrary { rounds: 8, auctions: 2, members: 2, ..Arbitrary::default() };
+    let scenario = Scenario::calm().deploying(LANE, |interface| workload.generate(interface)).unwrap();
+    let script = async |cluster: &Cluster| {
+        let (old, control) = (cluster.machine(&worker(0, 0)), cluster.machine(&control(0)));
+        while !cluster.has_rejoined(OperatorId(0)).await {}
+        cluster.world.cut(&old, &control);
+        until(cluster, || cluster.world.paths().contains_key("shard-moved")).await;
+        cluster.world.mend(&old, &control);
+    };
+    let staged = stage(0, Scenario { workers: 2, ..scenario }, script).unwrap();
+    assert_eq!(
+        ["release-shard", "shard-rebuilding", "shard-restarted"].map(|path| staged.took(path)),
+        [1, 1, 0]
+    );
 }
 
 /// No disk that took the first round's bids is left when it closes.

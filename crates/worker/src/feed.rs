@@ -135,6 +135,7 @@ impl Follower {
             view: Latest::new(Arc::new(View::new(ledger))),
             control: subscription.link.as_ref().map(|link| link.sender.clone()).into(),
             posts: Default::default(),
+            lives_served: Default::default(),
             evidence: Default::default(),
             rummaging: Default::default(),
             counters: Default::default(),
@@ -179,14 +180,12 @@ impl Follower {
             Feed::Tick => {}
             Feed::Assign { deployment, index, served } => self.assign(deployment, index, served),
             Feed::Release { deployment, index } => {
-                let served = worker.post(deployment, index).and_then(|post| post.life_in_service());
                 if self.shards.get_mut(&(deployment, index)).and_then(Option::take).is_some() {
                     tracing::info!(path = "release-shard", deployment, index, "let a shard go");
                     worker.posts.lock().remove(&(deployment, index));
                     worker.report_serving();
                 }
-                let bequeath =
-                    || worker.spawn_vital(shard::bequeath(worker.clone(), deployment, index, served));
+                let bequeath = || worker.spawn_vital(shard::bequeath(worker.clone(), deployment, index));
                 self.bequests.entry((deployment, index)).or_insert_with(bequeath);
             }
             Feed::Published(publication) => {

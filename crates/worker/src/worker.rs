@@ -5,6 +5,7 @@ use bulkhead_host::{Host, Sender, Task};
 use bulkhead_primitives::{DeploymentId, OperatorId, Roster, SecretKey, Signed, Statement, codec};
 use bulkhead_protocol::{
     feed::{Counters, Report},
+    incarnation::Life,
     ledger::Entry,
 };
 use bulkhead_sharing::Evidence;
@@ -29,6 +30,8 @@ pub struct Worker {
     pub control: Mutex<Option<Sender>>,
     /// Each lives as long as the task that serves it.
     pub posts: Mutex<BTreeMap<(DeploymentId, u16), Weak<Post>>>,
+    /// For each shard, the latest life in which this process has served it.
+    pub lives_served: Mutex<BTreeMap<(DeploymentId, u16), Life>>,
     /// Kept until the log names the accused.
     pub evidence: Mutex<BTreeMap<OperatorId, Evidence>>,
     /// Held while looking for what a sibling's shard left on this disk. There are as many of those as shards, and

@@ -342,6 +342,8 @@ impl Node {
             );
             if self.workers.fresh.get(post) != Some(&None) {
                 self.workers.fresh.remove(post);
+                // Its old worker may have been giving receipts, and been unable to tell us.
+                self.vault.contents.served.insert(*post);
             }
         }
         self.announce_homes(&moved).await

@@ -33,7 +33,7 @@ const PATIENCE: Duration = Duration::from_secs(10);
 /// The heir's answer to an offer.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Need {
-    /// Its life has not begun.
+    /// Its life has not begun, or it has the journals and will need them again if it restarts before it is whole.
     #[default]
     Unknown,
     Nothing,
@@ -43,16 +43,11 @@ pub enum Need {
 /// The records of each window's intake.
 type Estate = BTreeMap<Window, Vec<Bytes>>;
 
-/// Offers what this disk has of a shard, until its new home needs nothing that it could give. `served` is the
-/// life in which this very process was serving it, if it was.
-pub async fn bequeath(
-    worker: Arc<Worker>,
-    deployment: DeploymentId,
-    index: u16,
-    served: Option<Life>,
-) -> Result<(), Error> {
+/// Offers what this disk has of a shard, until its new home needs nothing that it could give.
+pub async fn bequeath(worker: Arc<Worker>, deployment: DeploymentId, index: u16) -> Result<(), Error> {
     worker.host.sleep(PAUSE).await;
     let Some(mark) = Mark::left_behind(&worker, deployment, index).await? else { return Ok(()) };
+    let served = worker.lives_served.lock().get(&(deployment, index)).copied();
     loop {
         match worker.host.timeout(PATIENCE, offer(&worker, deployment, index)).await.flatten() {
             Some((Need::DiskThatSaw(gap), mut link)) if mark.has_seen(gap) => {
@@ -84,10 +79,6 @@ async fn estate(worker: &Worker, deployment: DeploymentId, index: u16) -> Result
 }
 
 impl Post {
-    pub fn life_in_service(&self) -> Option<Life> {
-        self.life.get().copied().filter(|_| self.is_serving())
-    }
-
     /// Answers a sibling's offer.
     pub async fn inherit(&self, mut link: Link) -> Option<()> {
         let need = *self.need.lock();
@@ -107,7 +98,10 @@ impl Post {
         for (window, mailbox) in self.live.read(Clone::clone) {
             mailbox.desk.send(Mail::Inherit(estate.remove(&window).unwrap_or_default(), grace)).await.ok();
         }
-        *self.need.lock() = Need::Nothing;
+        let mut now = self.need.lock();
+        if *now == need {
+            *now = Need::Unknown;
+        }
         Some(())
     }
 }

@@ -170,7 +170,7 @@ impl Post {
             if let Some(mark) = mark.take() {
                 *self.need.lock() =
                     if mark.is_whole() { Need::Nothing } else { Need::DiskThatSaw(mark.gap()) };
-                tasks.keep(worker.spawn_vital(self.clone().rejoin(mark)));
+                tasks.keep(worker.spawn_vital(self.clone().rejoin(mark, life)));
             }
             view = worker.view_after(&view).await;
         }
@@ -178,7 +178,7 @@ impl Post {
     }
 
     /// Waits until we again have all that earlier lives answered for.
-    async fn rejoin(self: Arc<Self>, mark: Mark) -> Result<(), Error> {
+    async fn rejoin(self: Arc<Self>, mark: Mark, life: Life) -> Result<(), Error> {
         for mailbox in self.mailboxes() {
             mailbox.progress.until(|progress| progress.recovered).await;
         }
@@ -186,6 +186,7 @@ impl Post {
         *self.need.lock() = Need::Nothing;
         self.archive.complete().await;
         tracing::info!(deployment = self.deployment, index = self.index, "serving a shard");
+        self.worker.lives_served.lock().insert((self.deployment, self.index), life);
         self.serving.store(true, Ordering::Relaxed);
         self.worker.report_serving();
         Ok(())
