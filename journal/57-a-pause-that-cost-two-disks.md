@@ -26,3 +26,4 @@ takes its sibling's word for the life, as it already did for the journals: they 
 brought back later, would defeat this, as it would any check made at start-up.
 
 Each hole has a test of its own, since a seed stops covering a bug as soon as timing shifts again. Seeds 0 to 299 pass.
+[An independent attack](82-attacking-the-handover.md) later left the argument standing, and found three holes around it.
