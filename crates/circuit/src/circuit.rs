@@ -37,6 +37,10 @@ impl Circuit {
         Self { shape, now: 0, pending, known, backlog: 0, tally, nodes: 0 }
     }
 
+    pub fn shape(&self) -> Shape {
+        self.shape
+    }
+
     pub fn tally(&self) -> Tally {
         self.tally
     }

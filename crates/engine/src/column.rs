@@ -58,6 +58,20 @@ impl Column {
         matches!(&self.cells, Cells::Wires(wires) if wires.iter().any(Wire::is_shared))
     }
 
+    /// How many of its bits are not known to be the same in every lane.
+    pub fn varying_bits(&self) -> u64 {
+        match &self.cells {
+            Cells::Uniform(_) => 0,
+            Cells::Clear(clear) => clear
+                .words
+                .iter()
+                .fold(0, |varying, word| varying | (word ^ clear.words[0]))
+                .count_ones()
+                .into(),
+            Cells::Wires(wires) => wires.iter().filter(|wire| wire.as_constant().is_none()).count() as u64,
+        }
+    }
+
     /// The word in each lane. It is an error to ask this of a secret.
     pub fn words(&self) -> Result<Cow<'_, [u64]>, Error> {
         match &self.cells {

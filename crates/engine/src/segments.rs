@@ -69,6 +69,21 @@ impl Segments {
         self.lengths().max().unwrap_or(0)
     }
 
+    /// Of a binary tree over the longest run.
+    pub fn levels(&self) -> u32 {
+        self.longest().next_power_of_two().ilog2()
+    }
+
+    /// Cuts each run into the fewest groups of at most so many rows, as evenly as can be. Returns each lane's
+    /// groups, and each group's rows.
+    pub fn cut(&self, most: u32) -> (Segments, Segments) {
+        let sizes = self.lengths().flat_map(|length| {
+            let groups = length.div_ceil(most);
+            (0..groups).map(move |group| (length + group) / groups)
+        });
+        (Self::new(self.lengths().map(|length| length.div_ceil(most))), Self::new(sizes))
+    }
+
     /// From the lanes to the rows: each row's lane.
     pub fn owners(&self) -> &Route {
         self.owners.get_or_init(|| {

@@ -10,6 +10,7 @@ mod loops;
 mod plan;
 mod scalars;
 mod sort;
+mod tournament;
 mod trees;
 
 use crate::{Auction, Error, column::Column, data::Data};
@@ -71,7 +72,9 @@ pub async fn run(
         ..Effects::default()
     };
     let bindings = compiled.program.variables.iter().map(|_| None).collect();
+    let columns = given.inputs.iter().flatten().chain(&arguments).map(|data| data.column.lanes);
     let mut machine = Machine {
+        bids: columns.max().unwrap_or(0),
         compiled,
         circuit,
         joint,
@@ -102,6 +105,8 @@ struct Machine<'a, J> {
     bindings: Vec<Option<Binding>>,
     /// Declassified, but still in shares. They are opened together, once any of them is read.
     unopened: Vec<Var>,
+    /// The rows of the longest input, in all auctions together.
+    bids: usize,
     /// Of all loops so far.
     turns: u32,
     drawn: bool,

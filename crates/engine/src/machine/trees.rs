@@ -1,6 +1,6 @@
 //! Reductions and scans, as trees whose every level is one run of the body for all the lists of a batch.
 
-use super::{Body, Machine, frame::Frame};
+use super::{Body, Machine, frame::Frame, tournament::Merge};
 use crate::{
     Error,
     column::Column,
@@ -13,7 +13,8 @@ use bulkhead_sharing::Joint;
 use std::sync::Arc;
 
 impl<J: Joint> Machine<'_, J> {
-    /// A list of n rows takes exactly n - 1 lanes of the body, however uneven the lists are.
+    /// A list of n rows takes exactly n - 1 lanes of the body, however uneven the lists are, unless some
+    /// levels are played as [heats](super::tournament).
     pub(super) async fn reduce(
         &mut self,
         lists: &[Var],
@@ -22,18 +23,42 @@ impl<J: Joint> Machine<'_, J> {
     ) -> Result<Vec<Data>, Error> {
         let (mut segments, rows) = self.table(lists, frame)?;
         let mut rows: Vec<_> = rows.into_iter().map(|rows| rows.column).collect();
+        if let Some(merge) = self.secret_merge(body, &segments, &rows) {
+            for stage in merge.stages(&segments, &rows, self.circuit.shape(), self.bids) {
+                segments = match stage.levels {
+                    1 => self.play_pairs(body, &segments, &mut rows, frame).await?,
+                    _ => self.play_heats(&merge, stage, &segments, &mut rows, frame).await?,
+                };
+            }
+        }
         while segments.longest() > 1 {
-            let Pairing { next, heads, paired, tails } = segments.pair_up();
-            segments = next;
-            let later = self.take_columns(&rows, &tails);
-            rows = self.take_columns(&rows, &heads);
-            let earlier = self.take_columns(&rows, &paired);
-            let combined =
-                self.combine(body, &pair_frame(frame, &segments, &paired), &earlier, &later).await?;
-            self.replace_columns(&mut rows, &paired, &earlier, &combined);
+            segments = self.play_pairs(body, &segments, &mut rows, frame).await?;
         }
         let occupied = segments.occupied();
         Ok(rows.iter().map(|rows| rows.place(self.circuit, &occupied).into()).collect())
+    }
+
+    /// An order that is public takes no layers, so there are none to save.
+    fn secret_merge(&self, Body(block, _): Body<'_>, segments: &Segments, rows: &[Column]) -> Option<Merge> {
+        let merge = (segments.levels() > 1).then(|| Merge::recognise(block, rows))??;
+        merge.keys.iter().any(|key| rows[key[0]].is_shared()).then_some(merge)
+    }
+
+    /// One level. Returns the shape of the rows that are left.
+    async fn play_pairs(
+        &mut self,
+        body: Body<'_>,
+        segments: &Segments,
+        rows: &mut Vec<Column>,
+        frame: &Arc<Frame>,
+    ) -> Result<Arc<Segments>, Error> {
+        let Pairing { next, heads, paired, tails } = segments.pair_up();
+        let later = self.take_columns(rows, &tails);
+        *rows = self.take_columns(rows, &heads);
+        let earlier = self.take_columns(rows, &paired);
+        let combined = self.combine(body, &pair_frame(frame, &next, &paired), &earlier, &later).await?;
+        self.replace_columns(rows, &paired, &earlier, &combined);
+        Ok(next)
     }
 
     /// Brent and Kung's scan: totals of ever longer blocks on the way up, and the places between on the way
@@ -62,7 +87,7 @@ impl<J: Joint> Machine<'_, J> {
         Ok(rows.into_iter().map(|rows| Data::from(rows).nested(&segments)).collect())
     }
 
-    async fn combine(
+    pub(super) async fn combine(
         &mut self,
         body: Body<'_>,
         frame: &Arc<Frame>,
@@ -73,11 +98,17 @@ impl<J: Joint> Machine<'_, J> {
         Ok(self.run_body(body, frame, arguments).await?.into_iter().map(|data| data.column).collect())
     }
 
-    fn take_columns(&mut self, columns: &[Column], route: &Route) -> Vec<Column> {
+    pub(super) fn take_columns(&mut self, columns: &[Column], route: &Route) -> Vec<Column> {
         columns.iter().map(|column| column.take(self.circuit, route)).collect()
     }
 
-    fn replace_columns(&mut self, columns: &mut [Column], route: &Route, old: &[Column], new: &[Column]) {
+    pub(super) fn replace_columns(
+        &mut self,
+        columns: &mut [Column],
+        route: &Route,
+        old: &[Column],
+        new: &[Column],
+    ) {
         for ((column, old), new) in columns.iter_mut().zip(old).zip(new) {
             *column = column.replace(self.circuit, route, old, new);
         }
@@ -85,7 +116,7 @@ impl<J: Joint> Machine<'_, J> {
 }
 
 /// A frame with a lane for each of some rows.
-fn pair_frame(frame: &Arc<Frame>, segments: &Arc<Segments>, rows: &Route) -> Arc<Frame> {
+pub(super) fn pair_frame(frame: &Arc<Frame>, segments: &Arc<Segments>, rows: &Route) -> Arc<Frame> {
     let (segments, rows) = (segments.clone(), rows.clone());
     frame.inner(rows.lanes(), move || segments.owners().then(&rows))
 }

@@ -54,5 +54,5 @@ fn the_version_fixes_which_gate_takes_which_triple() {
         joints.into_iter().map(|joint| (joint.fingerprint, joint.transcript))
     });
     let fingerprint = Digest::of("programs", &fingerprints.collect::<Vec<_>>());
-    assert_eq!((Compiled::VERSION, &fingerprint.to_string()[..16]), (3, "839bae14dbfb6e81"));
+    assert_eq!((Compiled::VERSION, &fingerprint.to_string()[..16]), (4, "3b79a4663968c8cf"));
 }

@@ -182,9 +182,10 @@ impl Generator {
             return self.arithmetic();
         };
         let (ty, flat) = (self.ty(some_list), self.ty(some_list).depth == 1);
-        match self.rng.random_range(0..13) {
+        match self.rng.random_range(0..14) {
             0 | 1 if ty.depth < 3 => drop(self.map(&[some_list], |generator, _| generator.some_work())),
             2 | 3 if flat => self.accumulate(some_list),
+            13 if flat => self.choose(some_list),
             4 => self.repeat(some_list),
             5 | 6 if flat => self.arrange(some_list),
             7 => {
@@ -272,6 +273,24 @@ impl Generator {
         let results =
             (0..3).map(|_| self.variable(if scan { list(ty) } else { ty }, mechanism(secret))).collect();
         self.push(if scan { Op::Scan { lists, body } } else { Op::Reduce { lists, body } }, results);
+    }
+
+    /// The first row with the lowest key, in an order that captures.
+    fn choose(&mut self, var: Var) {
+        let (ty, secret) = (scalar(self.any_scalar()), self.rng.random_bool(0.8) || self.is_secret(var));
+        let (mut lists, captured) =
+            (self.companions(var, ty.scalar, secret), self.operand(ty.scalar, secret));
+        lists.push(var);
+        let columns = [ty, ty, row(self.ty(var))];
+        let body = self.block(&columns.map(|ty| (ty, secret)).repeat(2), |generator, rows| {
+            let [earlier, later] = [0, 3].map(|key| generator.pure(Op::Binary(Xor, rows[key], captured), ty));
+            let condition = generator.pure(Op::Less(vec![(later, earlier)]), scalar(Scalar::Bool));
+            let choice =
+                |column: usize| Op::Select { condition, then: rows[3 + column], otherwise: rows[column] };
+            (0..3).map(|column| generator.pure(choice(column), columns[column])).collect()
+        });
+        let results = columns.map(|ty| self.variable(ty, mechanism(secret))).into();
+        self.push(Op::Reduce { lists, body }, results);
     }
 
     /// Carries a number, and a list that grows.

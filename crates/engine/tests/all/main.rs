@@ -6,3 +6,4 @@ mod generator;
 mod operators;
 mod releases;
 mod scattered;
+mod tournaments;

@@ -143,6 +143,11 @@ pub enum Op {
     /// Combines the rows of lists of scalars into one row, with a result for each list; all zero if there are
     /// no rows. The body takes an earlier row and then a later one, and yields a row. It is associative and has
     /// only scalar operations, so any tree that keeps the order will do.
+    ///
+    /// A body that only selects, and first by a [`Op::Less`], must be a *merge*, which an engine may run in other
+    /// ways. Its rows are sorted arrays of records, it gives the front of both, and that comparison says whether the
+    /// later head comes strictly first. Where an array has several places, a record of zeros is an empty one:
+    /// empty records come after all others, and what else they hold is noise.
     Reduce {
         lists: Vec<Var>,
         body: Block,

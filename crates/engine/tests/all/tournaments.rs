@@ -1,0 +1,70 @@
+//! Tournaments whose levels are played at once, against the central interpreter.
+
+use crate::{examples::engine, scattered::Scattered};
+use bulkhead_engine::{Shape, rehearse, rehearse_with};
+use bulkhead_workload::{Arbitrary, compare, evaluate};
+
+/// Keys are narrow, so that many are equal, and the sender and slot show which row was taken.
+const CHOICES: [&str; 10] = [
+    "offers.min_by(|offer| offer.price)",
+    "some.min_by(|offer| offer.price)",
+    "some.max_by(|offer| offer.score)",
+    "some.min_by(|offer| offer.sender.number % 3)",
+    "some.smallest(1, |offer| offer.price)",
+    "offers.smallest(2, |offer| offer.price)",
+    "some.smallest(2, |offer| (offer.score, offer.extra))",
+    "some.smallest(3, |offer| offer.price)",
+    "few.smallest(4, |offer| offer.score)",
+    "{ let [best, _, third] = few.smallest(3, |offer| offer.price); (best, third.map(|offer| offer.slot)) }",
+];
+
+fn program(choice: &str) -> String {
+    format!(
+        "committee 7 tolerating 2;
+        family Carrier;
+        program choose() {{
+            input offers: [{{ price: u3, score: i3, extra: u2?, luck: u3 }}] from Carrier {{read: sender, trust: sender}};
+            let offers = endorse offers to {{trust: all}};
+            let (some, few) = (offers.filter(|offer| offer.luck > 2), offers.filter(|offer| offer.luck == 5));
+            let chosen = {choice};
+            output chosen to all = declassify chosen to {{read: all}};
+        }}"
+    )
+}
+
+#[test]
+fn every_shape_chooses_the_same_rows() {
+    let others = [
+        "some.smallest(6, |offer| offer.price)",
+        "few.min_of_each_sender(|offer| offer.price).smallest(2, |offer| offer.score)",
+        "(some.first(), few.last())",
+    ];
+    for source in CHOICES.into_iter().chain(others).map(program) {
+        let central = bulkhead_language::lower(&source).unwrap();
+        for (seed, (auctions, members, slots)) in (0..).zip([(40, 3, 2), (12, 9, 9), (1, 40, 9), (3, 2, 100)])
+        {
+            let engine = engine(&source, seed == 1);
+            let plan = Arbitrary { rounds: 1, auctions, members, slots, seed, ..Arbitrary::default() };
+            let workload = plan.generate(engine.interface());
+            let expected = evaluate(&central, &workload, 0);
+            for ands_per_layer in [0, 30, 100, 300, 1_000, u64::MAX] {
+                let engine = engine.clone().with_shape(Shape { ands_per_layer });
+                let lines =
+                    rehearse_with(&engine, &workload, Scattered::new, Scattered::unmask).unwrap().lines;
+                if let Some(difference) = compare(&expected, &lines).first() {
+                    panic!("{source}\nseed {seed}, a layer is worth {ands_per_layer}:\n{difference}");
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn explore() {
+    for choice in CHOICES {
+        let engine = engine(&program(choice), false).with_shape(Shape::SHALLOW);
+        let workload = Arbitrary { rounds: 1, auctions: 12, members: 9, slots: 9, ..Arbitrary::default() }
+            .generate(engine.interface());
+        println!("{choice} {}", rehearse(&engine, &workload).unwrap().joints[0].exchanges);
+    }
+}
