@@ -100,7 +100,7 @@ fn cost(name: &str, shape: Shape) -> (u64, u64) {
 #[test]
 fn lane_is_within_half_again_of_a_circuit_made_by_hand() {
     let ((small, _), (shallow, exchanges)) = (cost("lane", Shape::SMALL), cost("lane", Shape::SHALLOW));
-    assert!(small <= 141 && shallow <= 220 && exchanges <= 150, "{small}, {shallow}, {exchanges}");
+    assert!(small <= 141 && shallow <= 220 && exchanges <= 75, "{small}, {shallow}, {exchanges}");
 }
 
 #[test]

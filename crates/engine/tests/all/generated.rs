@@ -1,6 +1,6 @@
 //! The engine against the central interpreter, on random programs.
 
-use crate::{generator::Generator, scattered::Scattered};
+use crate::{examples::engine, generator::Generator, scattered::Scattered, tournaments};
 use bulkhead_compiler::Compiled;
 use bulkhead_engine::{Engine, Shape, rehearse_with};
 use bulkhead_primitives::Digest;
@@ -47,12 +47,13 @@ fn random_programs_give_the_central_results() {
 /// A change to the generated programs or their bids calls only for a new fingerprint.
 #[test]
 fn the_version_fixes_which_gate_takes_which_triple() {
-    let fingerprints = (0..30).flat_map(|seed| {
-        let engine = Engine::new(Arc::new(Generator::program(seed)));
+    let generated = (0..30).map(|seed| Engine::new(Arc::new(Generator::program(seed))));
+    let merging = engine(&tournaments::program("some.smallest(3, |offer| offer.price)"), false);
+    let fingerprints = (0..).zip(generated.chain([merging])).flat_map(|(seed, engine)| {
         let workload = Arbitrary { auctions: 20, seed, ..Arbitrary::default() }.generate(engine.interface());
         let joints = rehearse_with(&engine, &workload, Scattered::new, Scattered::unmask).unwrap().joints;
         joints.into_iter().map(|joint| (joint.fingerprint, joint.transcript))
     });
     let fingerprint = Digest::of("programs", &fingerprints.collect::<Vec<_>>());
-    assert_eq!((Compiled::VERSION, &fingerprint.to_string()[..16]), (4, "3b79a4663968c8cf"));
+    assert_eq!((Compiled::VERSION, &fingerprint.to_string()[..16]), (4, "65ef79335253a908"));
 }

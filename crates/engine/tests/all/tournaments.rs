@@ -5,20 +5,24 @@ use bulkhead_engine::{Shape, rehearse, rehearse_with};
 use bulkhead_workload::{Arbitrary, compare, evaluate};
 
 /// Keys are narrow, so that many are equal, and the sender and slot show which row was taken.
-const CHOICES: [&str; 10] = [
-    "offers.min_by(|offer| offer.price)",
-    "some.min_by(|offer| offer.price)",
-    "some.max_by(|offer| offer.score)",
-    "some.min_by(|offer| offer.sender.number % 3)",
-    "some.smallest(1, |offer| offer.price)",
-    "offers.smallest(2, |offer| offer.price)",
-    "some.smallest(2, |offer| (offer.score, offer.extra))",
-    "some.smallest(3, |offer| offer.price)",
-    "few.smallest(4, |offer| offer.score)",
-    "{ let [best, _, third] = few.smallest(3, |offer| offer.price); (best, third.map(|offer| offer.slot)) }",
+/// Beside each, the exchanges that it takes pair by pair, in the second test.
+const CHOICES: [(&str, u64); 10] = [
+    ("offers.min_by(|offer| offer.price)", 20),
+    ("some.min_by(|offer| offer.price)", 22),
+    ("some.max_by(|offer| offer.score)", 22),
+    ("some.min_by(|offer| offer.sender.number % 3)", 21),
+    ("some.smallest(1, |offer| offer.price)", 22),
+    ("offers.smallest(2, |offer| offer.price)", 34),
+    ("some.smallest(2, |offer| (offer.score, offer.extra))", 39),
+    ("some.smallest(3, |offer| offer.price)", 42),
+    ("few.smallest(4, |offer| offer.score)", 52),
+    (
+        "{ let [best, _, third] = few.smallest(3, |offer| offer.price); (best, third.map(|offer| offer.slot)) }",
+        39,
+    ),
 ];
 
-fn program(choice: &str) -> String {
+pub fn program(choice: &str) -> String {
     format!(
         "committee 7 tolerating 2;
         family Carrier;
@@ -39,7 +43,7 @@ fn every_shape_chooses_the_same_rows() {
         "few.min_of_each_sender(|offer| offer.price).smallest(2, |offer| offer.score)",
         "(some.first(), few.last())",
     ];
-    for source in CHOICES.into_iter().chain(others).map(program) {
+    for source in CHOICES.map(|(choice, _)| choice).into_iter().chain(others).map(program) {
         let central = bulkhead_language::lower(&source).unwrap();
         for (seed, (auctions, members, slots)) in (0..).zip([(40, 3, 2), (12, 9, 9), (1, 40, 9), (3, 2, 100)])
         {
@@ -60,11 +64,11 @@ fn every_shape_chooses_the_same_rows() {
 }
 
 #[test]
-fn explore() {
-    for choice in CHOICES {
+fn heats_take_fewer_exchanges_than_pairs() {
+    for (choice, in_pairs) in CHOICES {
         let engine = engine(&program(choice), false).with_shape(Shape::SHALLOW);
-        let workload = Arbitrary { rounds: 1, auctions: 12, members: 9, slots: 9, ..Arbitrary::default() }
-            .generate(engine.interface());
-        println!("{choice} {}", rehearse(&engine, &workload).unwrap().joints[0].exchanges);
+        let plan = Arbitrary { rounds: 1, auctions: 12, members: 9, slots: 9, ..Arbitrary::default() };
+        let exchanges = rehearse(&engine, &plan.generate(engine.interface())).unwrap().joints[0].exchanges;
+        assert!(exchanges < in_pairs, "{choice}: {exchanges}");
     }
 }
