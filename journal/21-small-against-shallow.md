@@ -59,9 +59,8 @@ for 20 ANDs an offer (143 ms). The model is arithmetic. It has not been fitted t
   AND, for three ANDs a bit in place of one. It takes `lane` from 122 exchanges to 108, but from 128 ANDs to 183.
   So the model uses it at the default only in the very last levels, and more widely at 60 ms.
 
-## Considered, not built
+## Wide comparisons
 
-Wide comparisons: all 6 pairs of 4 rows at once, which would do two levels in 9 layers instead of 14. It needs the
-engine to see that a body only selects. The first of `lane`'s two tournaments does, and would lose about 15 layers.
-The second also tracks the runner-up, and would lose none. Merging the choice saves about as many, for any program,
-in some 60 lines.
+We first judged that comparing all pairs of a few rows at once would save the first of `lane`'s tournaments about 15
+layers, and the second none, since it also tracks the runner-up. That was wrong: the same comparisons tell who is second.
+They were built later, and take 112 exchanges to 64 ([24](24-heats.md)). The figures above are from before.
