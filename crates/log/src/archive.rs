@@ -108,3 +108,24 @@ impl Archive {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Block, Place};
+    use bulkhead_primitives::Digest;
+    use bulkhead_simulator::Simulation;
+
+    #[test]
+    fn only_about_a_megabyte_stays_in_memory() {
+        Simulation::new(0).run(async |world| {
+            let mut archive = Archive::open(&world.machine("a").boot(), |_| Ok(())).await.unwrap();
+            for view in 1..=40 {
+                let parent = Place { view: view - 1, digest: Digest::ZERO };
+                let blocks = vec![Block { view, parent, entries: vec![vec![0; 128 << 10].into()] }];
+                archive.append(Final { blocks, certificate: Bytes::new() }).await.unwrap();
+                assert!(archive.last_volume.len() <= 8);
+            }
+        });
+    }
+}

@@ -166,6 +166,15 @@ mod tests {
     }
 
     #[test]
+    fn only_the_latest_entries_are_remembered() {
+        let mut pool = Pool::new(Committee::Seven, ME);
+        for view in 1..=10_000 {
+            pool.settle(&settled_at(view, vec![view.to_string().into()]));
+        }
+        assert_eq!((pool.settled.len(), pool.settled_order.len()), (8192, 8192));
+    }
+
+    #[test]
     fn a_flood_is_cut_off_and_crowds_out_nobody() {
         let mut pool = Pool::new(Committee::Seven, ME);
         let junk = |index: u8| Bytes::from(vec![index; ENTRY_BYTES_MAX]);

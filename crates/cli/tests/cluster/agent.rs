@@ -154,6 +154,8 @@ fn only_its_owner_can_use_an_agent() {
         }
     }
     agent.until("/v1/status", |status| status["cluster"] == "unreachable");
+    // A listener on every interface would answer at this address too.
+    assert!(TcpStream::connect(host.replace("127.0.0.1", "127.0.0.2")).is_err());
 
     // It is killed. Its socket then leads nowhere, until it is started again.
     drop(running);
@@ -215,4 +217,30 @@ fn an_agent_loses_nothing_to_crashes_and_logs_no_bid() {
 
     let log = fs::read_to_string(log).unwrap();
     assert!(log.contains("sheet-recovered") && !log.contains("91827300"));
+}
+
+#[test]
+fn a_bid_that_got_a_503_is_never_sent() {
+    let (_turn, cluster) = (Turn::take(), TempDir::new().unwrap());
+    let agent = Agent(cluster.path().join("bidders/carrier-0"));
+    let up = || Running::up(bulkhead("up {} {}", &[&cluster.path(), &example("tender")]));
+    let bid = |place: &str, price: u32| {
+        let request = format!("PUT /v1/rounds/{place}?wait_ms=300000");
+        agent.ask(&request, &json!({"price": price}).to_string()).0
+    };
+    let (operators, _running) = (up(), serve(&mut bulkhead("agent {}", &[&agent.0])));
+
+    // It knows the next round's auctions, so it gives up only at its last step before signing.
+    agent.until("/v1/rounds/1/auctions", |auctions| auctions[0].is_object());
+    drop(operators);
+    agent.until("/v1/status", |status| status["operators"]["connected"] == 0);
+    assert_eq!(bid("1/bids/offers/0/0", 100), 503);
+
+    let _operators = up();
+    agent.until("/v1/status", |status| status["cluster"] == "connected");
+    assert_eq!(bid("1/bids/offers/0/1", 200), 200);
+    assert_eq!(agent.ask("GET /v1/rounds/1/bids", "").1.as_array().unwrap().len(), 1);
+    (0..2).for_each(|_| close(cluster.path(), "tender"));
+    let result = agent.events("/v1/results?from=1", "").next().unwrap();
+    assert_eq!(result["auctions"][0]["public"]["price"], 200);
 }
