@@ -60,7 +60,7 @@ other. Can they under the four rules? We filled all 256 slots of every party tha
 `capacity` and `tender`, and 163,840 in `market`. All four gave the right result, `market` after 18 s. So the checker goes on counting
 such an abort as a breach, `flooded` keeps the largest case, and the threat model states the limit.
 
-The second reading also added the promises of the compiler, the agent and the runbook to the list. Two have no test, and are marked.
+The second reading also added the promises of the compiler, the agent and the runbook to the list. Two had no test [until later](96-the-last-check.md).
 
 ## The checker's speed
 

@@ -75,6 +75,16 @@ fn form(engine: &Engine) -> Form {
 mod tests {
     use super::*;
 
+    #[test]
+    fn a_program_that_compiles_to_another_hash_is_refused() {
+        let source = include_str!("../../../examples/lane.bh");
+        let engine = Engine::new(Arc::new(compile(source, Default::default()).unwrap()));
+        let mut program = describe("lane", source, &engine, 1, Shape::SMALL);
+        assert!(load(&program).is_ok());
+        program.hash = bulkhead_primitives::Digest::ZERO;
+        assert!(matches!(load(&program), Err(Error::Different)));
+    }
+
     /// Two bids for such an input could not be cleared, and the deployment would stop for good.
     #[test]
     fn a_role_of_one_takes_bids_from_its_first_member_alone() {

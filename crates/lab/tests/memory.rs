@@ -1,7 +1,7 @@
-//! A node holds no more after 200 troubled rounds than after 40.
+//! From 40 troubled rounds to 200, a node gains at most 1 KiB a round, besides the log's two caches.
 //!
 //! A real process's size also shows its allocator's moods. Here the heap is weighed exactly: it is what
-//! killing the process frees.
+//! killing the process frees. So memory that is never freed at all escapes it, and is left to `checks/soak.py`.
 
 #![expect(clippy::unwrap_used, reason = "a test fails by panicking")]
 
@@ -23,7 +23,7 @@ const ROUND_BYTES_MAX: i64 = 1 << 10;
 const REMEMBERED_ENTRY_BYTES: i64 = 96;
 
 /// What the log's two caches hold, to judge by its disk: the last volume of about a megabyte, and the latest entries.
-/// Both are bounded, but take hundreds of rounds to fill.
+/// Both take hundreds of rounds to fill, so it is the log's own tests that show them to be bounded.
 async fn cached_bytes(host: Host) -> i64 {
     let (mut entries, mut last_volume_bytes) = (0, 0);
     for name in host.journals().await.unwrap().iter().filter(|name| name.starts_with("log-final-")) {
