@@ -372,7 +372,7 @@ def published_in_order(run):
 
 @rule
 def never_guessed(run):
-    """While three operators are out of reach, no new sheet is saved and no round that closes is published."""
+    """While no bidder can reach five operators, no new sheet is saved and no round that closes is published."""
     start_us, end_us = run.conditions.outage_us or (0, 0)
     for name, sheet in run.sheets.items():
         if sheet.sent and sheet.saved and start_us < sheet.sent["at_us"] and sheet.saved["at_us"] < end_us:

@@ -1,0 +1,76 @@
+# The last check
+
+**The problem.** [The fault runs](88-the-independent-check.md) ended before the last changes to the handover, to signatures and to
+tournaments. So a second independent check repeated them, once each, on release binaries of commit **e598825**.
+
+## Faults
+
+All 28 schedules of `checks/faults.py --jobs 2` kept all 16 rules, `timely` among them, and passed the audit. That is 1.7 million agreed
+sheets and 4.0 million results that clients took, in 18 minutes on a 32-core machine. The load is the average at each run's end.
+
+| schedule | rule | sheets refused as late | load |
+| --- | --- | --- | --- |
+| healthy | lane | 0.3% | 8 |
+| two-dead | lane | 0.3% | 9 |
+| two-liars | lane | 0.4% | 9 |
+| two-slow | lane | 0.4% | 9 |
+| omit-and-two-faced | lane | 1.2% | 24 |
+| killed-in-the-rush | lane | 0.5% | 23 |
+| killed-in-clearing | capacity | 10.7% | 25 |
+| paused-over-the-close | market | 41.1% | 21 |
+| leaders | lane | 0.5% | 9 |
+| wiped-in-the-rush | tender | 0.1% | 8 |
+| rollback-and-liar | capacity | 1.5% | 15 |
+| wiped-in-clearing | market | 38.0% | 12 |
+| single-workers | lane | 4.7% | 18 |
+| rolling-wipes | lane | 0.2% | 27 |
+| workers-in-clearing | capacity | 13.3% | 18 |
+| cold-and-two-faced | lane | 0.2% | 13 |
+| far-apart | lane | 0.2% | 7 |
+| long-rush | lane | 0.1% | 7 |
+| full-speed | tender | 0.0% | 5 |
+| burst | lane | 0.0% | 4 |
+| flooded | market | 0.0% | 4 |
+| three-cut-off | lane | 0.1% | 4 |
+| three-paused | tender | 0.2% | 4 |
+| all-killed-in-the-rush | lane | 5.8% | 5 |
+| all-killed-in-clearing | capacity | 0.2% | 5 |
+| power-cut-and-wipe | lane | 7.4% | 10 |
+| all-killed-early | market | 13.6% | 9 |
+| restart-with-two-dead | lane | 0.2% | 30 |
+
+The machine was far quieter than before, so this does not undo the earlier miss of `timely` under overload. And `market` still had two
+fifths of its sheets refused, twice. It has five times as many as `lane`, and a window of 15 s puts half of them into 0.75 s. All
+were due in the last second, which `timely` allows.
+
+`checks/soak.py` passed too: 200 rounds, 37 faults, 848,084 bids and all 16 rules, with 1,051 of 70,127 sheets late. The two operators
+held 129, 140, 141, 145 and 125, 132, 137, 136 MiB by quarter, which is 1.04 and 1.03 times where 1.15 is allowed. Their disks had
+20.8 MiB for a record of 18.8. The load was 27 at most and under 4 at the end, so the failure on an overloaded machine stands as well.
+
+This processor has AVX-512, so no run used the other library's batches of signatures. No schedule kills a bidder.
+
+## Heats
+
+Nobody but their author had read [them](24-heats.md). We drew 25,719 programs around `min_by`, `max_by` and `smallest`: keys that are
+signed, optional, compound, constant or captured, lists that are filtered, grouped or empty, and results of which only a part is used.
+Each ran at three prices for a layer, which made 52,693 stages of heats. None differed from the interpreter. A planted bug, a
+fourth place taken for empty, showed within 100 programs.
+
+## Tests that others had changed
+
+| test | change | as strict? |
+| --- | --- | --- |
+| `lab`: `memory` | leaves out the disk, and takes off two caches of the log | **Not as its claim.** It took their bounds on trust: with both removed it still passed. Each now has a test that fails then. It also cannot see memory that is never freed, and now says so |
+| `lab`: `fuzz` | a field is chosen by its parts | Yes. Every change is still possible, though a list of large items is cut or reordered less often |
+| `compiler`: `attacks` | swaps do not count as changes | Stricter. An alteration always flips a bit, so the dropped condition was idle |
+| `lab`: `coming_back`, in 80ef8ea and 78dd2fb | one script serves four tests | Yes. The first has its seed, faults and assertion still |
+| `engine`, in 01b71d1 and aafdcfe | 75 exchanges for 150; a new fingerprint; random programs also merge | Stricter. The fingerprint changed together with the version, as it must |
+
+## The list of promises
+
+Read again beside the requirements and the documents, it lacked six: the ten-minute window, wrong clocks, bidders that are revoked or
+crash, a compiler that gives another hash, `/ready` and SIGTERM, and one process to a folder. The hash and the folder had no test, and
+nor had the agent's address and its 503. All four have one now. The last two failed when we broke what they guard.
+
+`never_guessed` takes an outage to mean that *bidders* cannot reach five operators. A receipt needs no other operator, so where only the
+operators are cut from each other, sheets are rightly saved and the rule does not apply as it stands.
