@@ -42,3 +42,14 @@ chosen library falls back on plain code, where dalek has vectors. The same EPYC,
 So in a rush, whose batches have 6 to 64 sheets, batching gained next to nothing. On such processors a batch now goes to dalek. A single
 check still has the last word on any batch that fails. Two operators must never disagree about a sheet, so a test holds both kinds of batch
 to the single check on all 196 small-order cases of ZIP-215, and on keys and scalars that are out of range.
+
+Before and after (6cad910, 87bdd58), in three alternating runs on a quiet 32-core machine with AVX2. `market` is the rule with the most sheets.
+
+| | before | after |
+| --- | --- | --- |
+| `market`, bids that missed the close | 68,809, 3,878, 4,703 | none |
+| `market`, receipts, p99 in ms | 1,430, 550, 522 | 393, 306, 408 |
+| `market`, CPU-seconds | 245, 219, 221 | 197, 196, 199 |
+| `lane` at full speed, CPU-seconds | 26.7, 19.1, 17.8 | 19.0, 17.1, 18.2 |
+
+The host was busy during the first run before, and the last after. For `lane` the gain is within the noise.
