@@ -20,7 +20,8 @@ An excerpt proves that its results are in the window, not that they are all of t
 - Certify each party's list of auctions. That is a second tree over every shard's parties, on the path to the result.
 - Take the union of three answers. One is honest.
 
-We took the last. The first answer is checked and opened while the others are on their way, and one that brings nothing
+We took the last, and [later](71-what-the-simulator-found.md#ten-thousand-new-seeds) found that it lets a cheater add true results that
+were not asked for. An auction now stays only if three answers have it. The first answer is checked and opened while the others are on their way, and one that brings nothing
 new is not verified at all. On the default `lane` round, on a machine that was busy with other work, a shipper was done
 about 17 ms after its first answer (medians), decryption included.
 

@@ -1,8 +1,9 @@
 //! Fetching, verifying and decrypting results.
 //!
 //! A result is believed on the five signatures of its window's head. Signatures cannot show that nothing was
-//! left out, so the bidder takes the union of t + 1 operators' excerpts, one of which is honest. It checks and
-//! opens the first while the others are on their way, and those cost nothing unless they bring news.
+//! left out or put in, so the bidder waits until t + 1 operators, one of which is honest, have each auction in
+//! their excerpts, or t + 1 have not. It checks and opens the first excerpt while the others are on their way,
+//! and those cost nothing unless they bring news.
 //!
 //! Of a large excerpt each operator sends only the table of contents, and the bidder fetches it from one.
 
@@ -107,10 +108,10 @@ impl Client {
             if let Interest::These(auctions) = &mut also {
                 auctions.retain(|auction| self.program().shard_of(*auction) == index);
             }
-            let (opener, (cleared, opened, lacking)) = (opener.clone(), Default::default());
+            let (opener, (cleared, opened, answers)) = (opener.clone(), Default::default());
             self.0
                 .host
-                .spawn(Gathering { opener, shard: window.shard(index), also, cleared, opened, lacking }.run())
+                .spawn(Gathering { opener, shard: window.shard(index), also, cleared, opened, answers }.run())
         };
         let gathered = try_join_all(indices.into_iter().map(gather)).await?;
 
@@ -163,8 +164,14 @@ struct Gathering {
     also: Interest,
     cleared: Option<Cleared>,
     opened: BTreeMap<AuctionId, Opened>,
-    /// For each operator that has answered, the auctions that it says concern us and that we still lack.
-    lacking: BTreeMap<OperatorId, Vec<AuctionId>>,
+    answers: BTreeMap<OperatorId, Answer>,
+}
+
+struct Answer {
+    /// The auctions that the operator says concern us, rising.
+    listed: Vec<AuctionId>,
+    /// Whether we have the results of them all.
+    is_met: bool,
 }
 
 impl Gathering {
@@ -180,11 +187,10 @@ impl Gathering {
         let mut fetch = client.0.board.ask([], &request(true), is_answer).pausing(FETCH_PAUSES);
         let (mut tried, mut try_next) = (BTreeSet::new(), Time::default());
         loop {
-            let untried =
-                |(operator, lacking): &(_, &Vec<_>)| !lacking.is_empty() && !tried.contains(*operator);
+            let untried = |(operator, answer): &(_, &Answer)| !answer.is_met && !tried.contains(*operator);
             let untried: Vec<OperatorId> =
-                self.lacking.iter().filter(untried).map(|(operator, _)| *operator).collect();
-            let may_fetch = self.lacking.len() >= witnesses && !untried.is_empty();
+                self.answers.iter().filter(untried).map(|(operator, _)| *operator).collect();
+            let may_fetch = self.answers.len() >= witnesses && !untried.is_empty();
             let (operator, reply) = tokio::select! {
                 biased;
                 answer = fetch.next() => answer,
@@ -202,23 +208,41 @@ impl Gathering {
                 watch.excuse(operator);
                 watch.hurry();
             }
-            let complete = self.lacking.values().filter(|lacking| lacking.is_empty()).count();
-            if let Some(cleared) = self.cleared.take_if(|_| complete >= witnesses) {
+            if let Some(strays) = self.strays(witnesses)
+                && let Some(cleared) = self.cleared.take()
+            {
+                strays.iter().for_each(|stray| drop(self.opened.remove(stray)));
                 return Ok((cleared, self.opened));
             }
         }
     }
 
+    /// The results that we were shown and that do not concern us. `None` until the answers leave no doubt.
+    fn strays(&self, witnesses: usize) -> Option<Vec<AuctionId>> {
+        let met: Vec<_> = self.answers.values().filter(|answer| answer.is_met).collect();
+        let mut strays = (met.len() >= witnesses).then(Vec::new)?;
+        for auction in self.opened.keys() {
+            let listing = met.iter().filter(|answer| answer.listed.binary_search(auction).is_ok()).count();
+            if listing < witnesses {
+                (met.len() - listing >= witnesses).then(|| strays.push(*auction))?;
+            }
+        }
+        Some(strays)
+    }
+
     /// False if the reply is of no use.
     async fn hear(&mut self, operator: OperatorId, reply: &Arc<Reply>) -> Result<bool, Error> {
-        let claimed = match &**reply {
+        let mut listed = match &**reply {
             Reply::Contents { listed, auctions, .. } if self.covers(*listed, auctions) => auctions.clone(),
-            Reply::Results(excerpt) if self.take(operator, excerpt, reply).await? => Vec::new(),
+            Reply::Results(excerpt) if self.take(operator, excerpt, reply).await? => {
+                excerpt.results.iter().map(|result| result.auction).collect()
+            }
             _ => return Ok(false),
         };
-        self.lacking.insert(operator, claimed);
-        for lacking in self.lacking.values_mut() {
-            lacking.retain(|auction| !self.opened.contains_key(auction));
+        listed.sort_unstable();
+        self.answers.insert(operator, Answer { listed, is_met: false });
+        for answer in self.answers.values_mut().filter(|answer| !answer.is_met) {
+            answer.is_met = answer.listed.iter().all(|auction| self.opened.contains_key(auction));
         }
         Ok(true)
     }

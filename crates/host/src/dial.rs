@@ -12,6 +12,8 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
 
 const PAUSE_MIN: Duration = Duration::from_millis(20);
 const PAUSE_MAX: Duration = Duration::from_secs(2);
+/// A connection that has taken so many frames was in use, however soon it broke.
+const BUSY_FRAMES: u64 = 64;
 
 /// Whom to keep a link to.
 #[derive(Clone)]
@@ -113,12 +115,13 @@ impl<From: Copy + Send + Sync + 'static> Dialler<From> {
         while !self.outbox.is_closed() {
             match self.host.backends().network.connect(address, key, peer).await {
                 Ok(connection) => {
-                    let start = self.host.now();
+                    let (start, taken) = (self.host.now(), self.outbox.frames_taken());
                     let outcome = self.converse(connection).await;
                     tracing::debug!(address, ?outcome, "link lost");
                     self.chute.deliver(Event::Disconnected).await;
                     // A peer that hangs up at once is turning us away, and gets no quicker a retry.
-                    if self.host.now().since(start) > PAUSE_MAX {
+                    let was_busy = self.outbox.frames_taken() >= taken + BUSY_FRAMES;
+                    if was_busy || self.host.now().since(start) > PAUSE_MAX {
                         pause = PAUSE_MIN;
                     }
                 }

@@ -32,6 +32,7 @@ struct Queue {
     frames: Vec<Bytes>,
     bytes: usize,
     closed: bool,
+    taken: u64,
     /// The next write waits until it has this many frames, or the first has waited this long.
     gathering: (usize, Duration),
     spacing: Duration,
@@ -121,9 +122,14 @@ impl Sender {
         let mut queue = self.0.queue.lock();
         (queue.bytes, queue.gathering.0) = (0, 0);
         let frames = std::mem::take(&mut queue.frames);
+        queue.taken += frames.len() as u64;
         drop(queue);
         self.0.drained.notify_waiters();
         frames
+    }
+
+    pub(crate) fn frames_taken(&self) -> u64 {
+        self.0.queue.lock().taken
     }
 
     pub(crate) async fn closed(&self) {

@@ -121,6 +121,11 @@ impl Computation {
         }
     }
 
+    /// Says that the link to a peer is new, so that the peer asks at once for what the old one lost.
+    pub fn reconnected(&self, to: OperatorId) {
+        self.shared.tell_all_progress(to);
+    }
+
     /// Makes triples for so many ANDs in all, evenly over the streams. Operators need not want the same:
     /// each joins in whatever t + 1 others are making.
     pub fn want(&self, ands: u64) {
@@ -172,9 +177,7 @@ impl Shared {
             return;
         }
         match message {
-            Message::Hello => {
-                (0..context.shape.streams()).for_each(|stream| self.tell_progress(from, stream))
-            }
+            Message::Hello => self.tell_all_progress(from),
             Message::Progress { stream, blocks, vectors } => {
                 self.with_pool(|pool, turn| pool.note_missed(turn, from, stream, blocks));
                 self.channel(stream).exchange.lock().note_missed(context, from, vectors);
@@ -198,6 +201,10 @@ impl Shared {
                 self.tell_progress(from, stream);
             }
         }
+    }
+
+    fn tell_all_progress(&self, to: OperatorId) {
+        (0..self.context.shape.streams()).for_each(|stream| self.tell_progress(to, stream));
     }
 
     /// Lets a peer that has fallen behind ask for each thing at once, and not after a wait.

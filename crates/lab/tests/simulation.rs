@@ -61,6 +61,12 @@ fn a_pause_is_not_a_lost_disk() {
     passes([183]);
 }
 
+/// A cheater showed a bidder somebody else's excerpt, so that two readings of one window had different auctions.
+#[test]
+fn a_cheater_cannot_add_to_what_a_bidder_reads() {
+    passes([207_419]);
+}
+
 /// The simulation's own mistakes: its bidders skipped windows after a restart, and its deadline could fall
 /// before the faults had ended.
 #[test]

@@ -79,6 +79,19 @@ fn a_storm_loses_repeats_and_reorders() {
 }
 
 #[test]
+fn a_busy_link_that_keeps_breaking_is_mended_at_once_each_time() {
+    Simulation::new(0).run(|world| async move {
+        world.set_weather(Weather { reset: 0.01, ..Weather::CALM });
+        let heard = counter(world.machine("a").boot(), 0);
+        counter(world.machine("b").boot(), 1);
+        let times: Vec<_> = heard.map(|_| world.now()).take_until(world.sleep(120 * SECOND)).collect().await;
+        let silences = times.windows(2).map(|pair| pair[1].since(pair[0]));
+        let silent: Duration = silences.filter(|silence| *silence > SECOND / 50).sum();
+        assert!((SECOND..12 * SECOND).contains(&silent), "{silent:?}");
+    });
+}
+
+#[test]
 fn a_mesh_outlasts_a_cut_a_pause_and_a_crash() {
     Simulation::new(0).run(|world| async move {
         let (a, b) = (world.machine("a"), world.machine("b"));

@@ -183,6 +183,37 @@ fn two_operators_that_lie_about_everything_and_answer_first_change_nothing() {
 }
 
 #[test]
+fn true_results_that_were_not_asked_for_are_left_out() {
+    test(|exchange| async move {
+        set_reserves(&exchange, 500).await;
+        let carrier = exchange.client(CARRIER).await;
+        assert_eq!(send(&carrier, offer(0, 400)).await, Fate::Saved);
+        let shippers = Arc::new(parking_lot::Mutex::new(None));
+        let kept = shippers.clone();
+        let keep: Lie = Arc::new(move |_, reply| {
+            if matches!(reply, Reply::Results(_)) {
+                *kept.lock() = Some(reply.clone());
+            }
+            Some(reply)
+        });
+        assert_eq!(exchange.results(&exchange.client_hearing(SHIPPER, keep).await).await.len(), AUCTIONS);
+
+        let swaps = Arc::new(parking_lot::Mutex::new(0));
+        let counted = swaps.clone();
+        let swap: Lie = Arc::new(move |operator, reply| match reply {
+            Reply::Results(_) if operator.0 < 2 => {
+                *counted.lock() += 1;
+                shippers.lock().clone()
+            }
+            Reply::Results(_) if *counted.lock() < 2 => None,
+            reply => Some(reply),
+        });
+        assert_eq!(exchange.results(&exchange.client_hearing(CARRIER, swap).await).await, [(0, won(500))]);
+        assert!(*swaps.lock() >= 2);
+    });
+}
+
+#[test]
 fn results_that_fit_a_head_which_five_did_not_sign_are_not_believed() {
     test(|exchange| async move {
         set_reserves(&exchange, 500).await;

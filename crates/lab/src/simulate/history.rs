@@ -78,10 +78,14 @@ impl History {
     pub fn read(&self, party: Party, published: Published) {
         let window = published.head.statement.window;
         let earlier = self.facts().results.insert((window, party), published.clone());
-        if earlier.is_some_and(|it| {
-            it.head.statement != published.head.statement || it.results != published.results
-        }) {
-            self.accuse(format!("{party:?} read {window} twice, and got two results"));
+        let differs =
+            |it: &Published| it.head.statement != published.head.statement || it.results != published.results;
+        if let Some(earlier) = earlier.filter(differs) {
+            let auctions =
+                [&earlier, &published].map(|it| it.results.iter().map(|it| it.auction).collect::<Vec<_>>());
+            self.accuse(format!(
+                "{party:?} read {window} twice, and got two results, for auctions {auctions:?}"
+            ));
         }
     }
 }

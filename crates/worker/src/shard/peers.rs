@@ -80,12 +80,21 @@ pub async fn sort_notes(post: Arc<Post>, mut inbox: Inbox) {
 /// The computation has limits of its own.
 pub async fn sort_frames(post: Arc<Post>, mut inbox: Inbox) {
     loop {
-        if let (from, Event::Frame(frame)) = inbox.recv().await
-            && let Some((window, frame)) = split_window(&frame)
-            && let Some(mailbox) = post.mailbox(window)
-            && let Some(computation) = mailbox.computation.get()
-        {
-            computation.deliver(from, frame);
+        match inbox.recv().await {
+            (from, Event::Frame(frame)) => {
+                if let Some((window, frame)) = split_window(&frame)
+                    && let Some(mailbox) = post.mailbox(window)
+                    && let Some(computation) = mailbox.computation.get()
+                {
+                    computation.deliver(from, frame);
+                }
+            }
+            (to, Event::Connected) => {
+                for computation in post.mailboxes().iter().filter_map(|mailbox| mailbox.computation.get()) {
+                    computation.reconnected(to);
+                }
+            }
+            (_, Event::Disconnected) => {}
         }
     }
 }
