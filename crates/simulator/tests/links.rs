@@ -87,7 +87,7 @@ fn a_busy_link_that_keeps_breaking_is_mended_at_once_each_time() {
         let times: Vec<_> = heard.map(|_| world.now()).take_until(world.sleep(120 * SECOND)).collect().await;
         let silences = times.windows(2).map(|pair| pair[1].since(pair[0]));
         let silent: Duration = silences.filter(|silence| *silence > SECOND / 50).sum();
-        assert!((SECOND..12 * SECOND).contains(&silent), "{silent:?}");
+        assert!((SECOND..6 * SECOND).contains(&silent), "{silent:?}");
     });
 }
 
