@@ -74,3 +74,29 @@ nor had the agent's address and its 503. All four have one now. The last two fai
 
 `never_guessed` takes an outage to mean that *bidders* cannot reach five operators. A receipt needs no other operator, so where only the
 operators are cut from each other, sheets are rightly saved and the rule does not apply as it stands.
+
+## Once more, after the last two mends
+
+The simulator then found a busy link that waited up to 2 s to dial again, and a bidder that took true results which it had not asked for.
+So an independent check repeated the runs, once each, on **2afd2c0**. An earlier start was cut short by a restart of the machine, with no result.
+
+All 28 schedules kept all 16 rules and passed the audit: 1,676,430 agreed sheets and 3,987,833 results, in 19 minutes. Two had far more sheets
+refused as late than above: `workers-in-clearing` 29.7%, all due in the last second, and `all-killed-early` 35.1%, where more than two fail
+and so no sheet is promised to be in time. Three had far fewer: `killed-in-clearing` 3.1%, `wiped-in-clearing` 25.4% and `power-cut-and-wipe`
+0.9%. One run of each cannot tell chance from a change.
+
+The soak passed: 200 rounds, 37 faults, 843,822 bids, and 1,285 of 70,127 sheets late. Memory grew 1.06 and 1.08 times, at a load under 10.
+The six seeds that are kept for the mends passed too.
+
+| taken out | what fails |
+| --- | --- |
+| the bidder's count of who lists an auction | its test. No rule of `history.py` looks for results that were not asked for |
+| the quick retry of a busy link | its test, with 11.2 s of silence for 3.1 s. The first limit of 12 s let that pass, and 6 s does not. Five other seeds gave 25 to 33 s without the mend, and 2.6 to 4.1 s with it |
+| telling a peer our progress on a new link | **nothing that we tried.** It has no test of its own, and the five seeds with all bidders pass without it |
+
+Cheaters cannot use the first to hide a result. That takes three answers without it, and all honest operators list a bidder's own auctions.
+
+**The second has a price.** A link counts as busy by the frames that it took, and not by those that arrived. A simulated peer that hangs up
+at once was dialled 49 times a minute before. Now it is 272 times at 100 frames a second, and about 3,470 at 10,000, or if 64 frames are sent
+on each new connection. The shortest pause bounds that, and a cheater could already cut our pauses short by dialling us. Bidders dial by
+other code, which has not changed.
