@@ -9,7 +9,7 @@ ask all at once, and act on the first answers that suffice. What took thought is
 | saved | 5 receipts that stand together | |
 | refused | 3 with the same *final* reason | See below. |
 | a result | the head's 5 signatures and a Merkle path | |
-| that no result is missing | the union of 3 operators' answers | See below. |
+| that no result is missing or added | for each auction, 3 answers that have it or 3 that do not | See below. |
 
 ## Signatures do not show that nothing was left out
 

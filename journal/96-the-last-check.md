@@ -100,3 +100,10 @@ Cheaters cannot use the first to hide a result. That takes three answers without
 at once was dialled 49 times a minute before. Now it is 272 times at 100 frames a second, and about 3,470 at 10,000, or if 64 frames are sent
 on each new connection. The shortest pause bounds that, and a cheater could already cut our pauses short by dialling us. Bidders dial by
 other code, which has not changed.
+
+**Since then** both rates of dialling have a test, and so have two promises that the list lacked: a request to the agent may be repeated, and
+rounds go on after a power cut. That takes five operators 10.3 s, a little over the two grace periods that the runbook gave, so we corrected it.
+
+Telling a peer our progress still has no test, because the one that we wrote fails. After an outage of 50 ms it helps: the circuit ends in 39 ms
+for 188. After one of a second it does nothing, 639 ms either way: a peer that has already asked in vain does not ask again before its timer,
+up to 0.8 s later. That costs only time.

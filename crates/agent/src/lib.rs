@@ -17,6 +17,8 @@ mod program;
 mod results;
 mod routes;
 mod status;
+#[cfg(test)]
+mod tests;
 
 use anyhow::{Context, Result};
 use bidder::Seat;

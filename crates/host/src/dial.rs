@@ -119,7 +119,8 @@ impl<From: Copy + Send + Sync + 'static> Dialler<From> {
                     let outcome = self.converse(connection).await;
                     tracing::debug!(address, ?outcome, "link lost");
                     self.chute.deliver(Event::Disconnected).await;
-                    // A peer that hangs up at once is turning us away, and gets no quicker a retry.
+                    // A quiet link goes on backing off from a peer that hangs up at once. A busy one cannot
+                    // tell that from a break, so only the shortest pause limits how often it dials.
                     let was_busy = self.outbox.frames_taken() >= taken + BUSY_FRAMES;
                     if was_busy || self.host.now().since(start) > PAUSE_MAX {
                         pause = PAUSE_MIN;

@@ -3,6 +3,7 @@
 use bulkhead_harness::local::Node;
 use bulkhead_lab::simulate::{Cluster, Member, Scenario, stage};
 use bulkhead_primitives::OperatorId;
+use bulkhead_protocol::operator::Policy;
 use bulkhead_workload::Arbitrary;
 use std::time::Duration;
 
@@ -133,4 +134,34 @@ fn saved_bids_outlive_every_disk_that_they_were_saved_on() {
     };
     let staged = stage(0, scenario, script).unwrap();
     assert_eq!((staged.took("shard-rebuilding"), staged.took("intake-from-seals")), (7, 0));
+}
+
+/// All machines lose power with bids saved, and stay dark past the close. Says how long after so many operators
+/// have started again a bidder reads the result of the following round.
+fn wait_after_a_power_cut(operators: u8) -> anyhow::Result<Duration> {
+    let workload = Arbitrary { rounds: 3, auctions: 2, members: 2, ..Arbitrary::default() };
+    let scenario = Scenario::calm().deploying(LANE, |interface| workload.generate(interface))?;
+    let mut wait = Duration::MAX;
+    let script = async |cluster: &Cluster| {
+        let (first, rest): (Vec<_>, Vec<_>) = cluster.nodes().partition(|node| node.operator.0 < operators);
+        until(cluster, || !cluster.history.facts().fates.is_empty()).await;
+        cluster.nodes().for_each(|node| cluster.machine(&Member::Node(node)).crash());
+        cluster.world.sleep(Duration::from_secs(20)).await;
+        let start = cluster.world.now();
+        first.into_iter().for_each(|node| cluster.boot(&Member::Node(node)));
+        until(cluster, || cluster.history.facts().results.keys().any(|(window, _)| window.round == 1)).await;
+        wait = cluster.world.now().since(start);
+        rest.into_iter().for_each(|node| cluster.boot(&Member::Node(node)));
+    };
+    stage(0, scenario, script)?;
+    Ok(wait)
+}
+
+#[test]
+fn after_a_power_cut_five_operators_go_on_after_two_grace_periods_and_seven_after_one() {
+    let (grace, moment) = (Policy::default().grace().unwrap(), Duration::from_millis(500));
+    for (operators, due) in [(5, 2 * grace), (7, grace)] {
+        let wait = wait_after_a_power_cut(operators).unwrap();
+        assert!((due..due + moment).contains(&wait), "{operators} operators took {wait:?}");
+    }
 }

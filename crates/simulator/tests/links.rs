@@ -1,6 +1,6 @@
 //! Links, meshes and tasks in the simulated world.
 
-use bulkhead_host::{Event, Host, Limits, Mesh, commonware::Context};
+use bulkhead_host::{Dial, Event, Host, Limits, Mesh, commonware::Context};
 use bulkhead_primitives::{OperatorId, SecretKey};
 use bulkhead_simulator::{Simulation, Weather, World};
 use bytes::Bytes;
@@ -89,6 +89,46 @@ fn a_busy_link_that_keeps_breaking_is_mended_at_once_each_time() {
         let silent: Duration = silences.filter(|silence| *silence > SECOND / 50).sum();
         assert!((SECOND..6 * SECOND).contains(&silent), "{silent:?}");
     });
+}
+
+/// How often in a minute we dial a peer that hangs up at once, if we send so many frames on each connection.
+fn dials_in_a_minute(frames: usize) -> u32 {
+    Simulation::new(0).run(|world| async move {
+        let host = world.host();
+        let mut listener = host.listen("rude:1", &key(0)).await.expect("the address is free");
+        let (address, peer) = ("rude:1".into(), key(0).public().clone());
+        let (sender, mut events) =
+            host.dial(Dial { address, key: key(1), peer, limits: LIMITS, greeting: None });
+        let mut dials = 0;
+        let hang_up = async {
+            loop {
+                drop(listener.accept().await);
+                dials += 1;
+            }
+        };
+        let talk = async {
+            loop {
+                if events.recv().await == Event::Connected {
+                    (0..frames).for_each(|_| assert!(sender.send("frame".into())));
+                }
+            }
+        };
+        host.timeout(60 * SECOND, futures::future::join(hang_up, talk)).await;
+        dials
+    })
+}
+
+#[test]
+fn a_quiet_link_backs_off_from_a_peer_that_hangs_up_at_once() {
+    let dials = dials_in_a_minute(1);
+    assert!((40..60).contains(&dials), "{dials}");
+}
+
+/// The shortest pause is 15 ms on average.
+#[test]
+fn a_busy_link_still_pauses_before_it_dials_such_a_peer_again() {
+    let dials = dials_in_a_minute(64);
+    assert!((3_000..4_000).contains(&dials), "{dials}");
 }
 
 #[test]

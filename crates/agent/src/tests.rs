@@ -1,0 +1,54 @@
+//! The agent behind its routes, against real operators in the simulator.
+
+#[expect(dead_code, reason = "the client's tests use the rest")]
+#[path = "../../client/tests/bidder/exchange.rs"]
+mod exchange;
+
+use crate::{
+    bidder::{Bidder, PATIENCE, Seat},
+    bids::BidStatus,
+    orders,
+};
+use bulkhead_client::{Fate, Focus};
+use bulkhead_simulator::Simulation;
+use exchange::{CARRIER, Exchange, SHIPPER, send, terms};
+use serde_json::json;
+use std::{path::Path, sync::Arc, time::Duration};
+
+/// Starts the carrier's agent, in place of any earlier one.
+async fn start(exchange: &Exchange, home: &Path) -> Arc<Bidder> {
+    let (host, config, home) = (exchange.machine(CARRIER).boot(), exchange.config(CARRIER), home.to_owned());
+    let seat = Arc::new(Seat::new(host.clone(), &config));
+    let attending = seat.clone();
+    host.spawn(async move { attending.attend(config, &home, Focus::OWN).await }).detach();
+    seat.bidder().await.ok().unwrap()
+}
+
+async fn offer(agent: &Bidder, wait: Duration) -> BidStatus {
+    let body = br#"[{"auction": 0, "value": {"linehaul": 400, "fuel": 0, "transit": 1}}]"#;
+    let rows = orders::from_json(body).ok().unwrap();
+    agent.send(0, 1, rows, wait).await.ok().unwrap().status
+}
+
+#[test]
+fn the_same_request_again_leaves_one_bid_in_force() {
+    let home = tempfile::tempdir().unwrap();
+    Simulation::new(1).time_limit(Duration::from_secs(600)).run(|world| async {
+        let exchange = Exchange::open(world).await;
+        assert_eq!(send(&exchange.client(SHIPPER).await, terms(0, 500)).await, Fate::Saved);
+
+        // It is repeated while it is on its way, and again after a crash.
+        let agent = start(&exchange, home.path()).await;
+        assert!(offer(&agent, Duration::ZERO).await == BidStatus::Pending);
+        assert!(offer(&agent, PATIENCE).await == BidStatus::Saved);
+        let agent = start(&exchange, home.path()).await;
+        assert!(offer(&agent, PATIENCE).await == BidStatus::Saved);
+        let bids = json!(agent.latest_bids(&agent.client.sheets(0).await.unwrap()));
+        assert_eq!((bids.as_array().unwrap().len(), &bids[0]["status"]), (1, &json!("saved")));
+
+        // The agent would archive the result on a real disk, so a plain client takes its place. Nobody is
+        // named, and a lone offer is paid the reserve.
+        let won = json!([{"winner": "carrier-0"}, {"price": 500, "transit": 1}]);
+        assert_eq!(exchange.results(&exchange.client(CARRIER).await).await, [(0, won)]);
+    });
+}
