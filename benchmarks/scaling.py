@@ -7,8 +7,8 @@ import statistics
 
 HERE = pathlib.Path(__file__).parent
 OPERATORS, SIZES = 7, (7, 28, 112, 1001)
-COLOURS = {"curve": "#0b6bcb", "quiet": "#1a7f37", "full": "#bc4c00", "guide": "#8b949e"}
-NAMES = {"curve": "window 120 s", "quiet": "the same, idle bidders quiet", "full": "window 600 s, 5 times the bids", "guide": "linear, or the model"}
+COLOURS = {"calm": "#0b6bcb", "curve": "#1a7f37", "full": "#bc4c00", "guide": "#8b949e"}
+NAMES = {"calm": "window 300 s", "curve": "window 120 s, which overloads", "full": "window 600 s, 5 times the bids", "guide": "linear, or the model"}
 
 
 def read():
@@ -76,13 +76,14 @@ def panel(left, title, ticks, runs, figure, guide, sizes=SIZES[:3]):
 def main():
     runs = read()
     curve = [run for run in runs if run["series"] == "curve"]
+    first = next(run for run in runs if run["series"] == "calm")
     panels = [
         ("Saved, thousand bids a second", (1, 10, 100), lambda run: run["saved"] / run["window_s"] / 1000),
         ("Cleared after the close, likewise", (100, 1000, 10_000), lambda run: run["saved"] / run["result_p99_ms"]),
     ]
     shapes = [text(405, 20, "Operator machines of 2 cores, with the load growing in step")]
     for place, (title, ticks, figure) in enumerate(panels):
-        shapes += panel(270 * place, title, ticks, runs, figure, lambda machines: figure(curve[0]) * machines / 7)
+        shapes += panel(270 * place, title, ticks, runs, figure, lambda machines: figure(first) * machines / 7)
     spent = lambda run: run["machine_cpu_s"] * shards(run) / run["bids"] * 1e6
     shapes += panel(540, "An operator's CPU-s a million bids", (50, 100, 200, 400), runs, spent, fit(curve), SIZES)
     shapes += [text(100 + 205 * place, 276, name, f'text-anchor="middle" fill="{COLOURS[series]}"') for place, (series, name) in enumerate(NAMES.items())]

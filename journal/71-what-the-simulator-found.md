@@ -56,3 +56,31 @@ guard is taken out.
 ## Since
 After the last of these fixes, seeds 4,000 to 6,299 passed, and 4,000 to 4,011 with all 640 bidders. Then, with resets as above and
 with more cheaters in the draw, so did 101,000 to 102,999: 26 hours of virtual time in 565 s on eight threads of a busy machine.
+
+## Ten thousand new seeds
+At e598825, which we took for final, seeds 200,000 to 209,999 and 104 more with all 640 bidders found two more bugs.
+
+| seeds | what happened | mended by |
+| --- | --- | --- |
+| 207419 | A cheater showed a bidder another's excerpt. Every result in it was true and certified, but two readings of one window now differed | a result stays only if [three answers have it](60-what-a-bidder-believes.md) |
+| 210029, 210043, 210054, 210077, 210095, all with 640 bidders | A busy link broke again and again within 2 s of being made, which the dialler took for a peer that hangs up. It backed off, and the round stalled | a link that has taken 64 frames is redialled at once |
+
+So it was done again, at b497f12. **Seeds 250,000 to 259,999 passed, and 270,000 to 270,119 with all 640 bidders**: 128 hours of virtual time
+in 8 minutes on 10 VMs. How many of the 10,000 reached each thing:
+
+| | seeds |
+| --- | --- |
+| partitions, one-way cuts, isolation, pauses, skew, slowness, storms, full disks, crashes | 3,994 to 4,350 each |
+| deaths, old disks, power cuts, empty disks, long outages, all disks in turn, drains | 3,477, 3,116, 2,982, 2,968, 2,595, 2,017, 1,094 |
+| a crash with unsynced writes | 4,834 |
+| each of 16 cheating operators | 524 to 611 |
+| bidders that equivocate, flood, or stop at four receipts; that commit falsely | about 1,800 each; 346 |
+| a control node rejoins; after the grace period; finds its disk empty; old | 7,859; 4,325; 2,328; 1,839 |
+| intake recovers from a quorum; from the seals; after the grace period; from everyone | 7,593; 6,625; 3,114; 537 |
+| a book is searched for; a record adopted; results fetched; seeds recovered; a sheet recovered | 6,450; 5,927; 2,907; 2,764; 439 |
+| the pool runs dry; triples need proofs; vectors are asked for again | 7,438; 7,221; 6,634 |
+| a new epoch; a cheater is named | 4,863; 967 |
+| a shard is rebuilt; moves; is inherited | 4,726; 686; 69 |
+| the founding starts again; a bidder is not known yet; a frame is over the limit | 6; 1; 1 |
+
+Chance hardly reaches the last row, nor an inherited shard.

@@ -1,0 +1,79 @@
+# The journal
+
+One file for each decision: the problem, what was tried, the figures, and the wrong guesses. A figure is from the day that it was
+written. Those for the code as it stands are in [docs/performance.md](../docs/performance.md).
+
+If you read only five, read 01, 21, 33, 40 and 71.
+
+| | the protocol |
+| --- | --- |
+| [01](01-books-instead-of-chains.md) | Books instead of signed chains: how a saved bid survives one lost disk after another |
+| [02](02-signatures.md) | Which Ed25519, since signatures cost more than the secret arithmetic |
+
+| | the compiler |
+| --- | --- |
+| [10](10-a-core-without-branches.md) | A core form without branches, records or absent rows |
+| [11](11-checking-by-inlining.md) | Type checking by running the program symbolically |
+| [12](12-how-lane-is-written.md) | How `lane` is written, and what each way costs |
+| [15](15-labels-without-listing-anyone.md) | Labels that list nobody |
+| [16](16-three-cuts.md) | Choosing mechanisms by three minimum cuts, with no solver |
+| [17](17-attacking-the-checker.md) | Attacking the checker with random programs |
+
+| | circuits |
+| --- | --- |
+| [20](20-one-interpretation-for-a-whole-batch.md) | One interpretation for thousands of uneven auctions |
+| [21](21-small-against-shallow.md) | Small circuits against shallow ones |
+| [22](22-a-price-without-a-sort.md) | A clearing price without a sort |
+| [23](23-testing-the-engine.md) | Testing the engine |
+| [24](24-heats.md) | Heats: several levels of a tournament at once |
+
+| | computing on shares |
+| --- | --- |
+| [30](30-kernels.md) | Kernels: what is written by hand, and what is stored |
+| [31](31-proofs-and-evidence.md) | Proofs that are cheap to answer, and evidence that fits the log |
+| [32](32-waiting-and-asking.md) | When to stop waiting, and when to ask again |
+| [33](33-triples-or-not.md) | Triples, prepared masks, or multiplying directly; and four ways to open |
+
+| | the log |
+| --- | --- |
+| [40](40-a-clock-that-stops.md) | A consensus clock that stops, so that a dead leader and an idle hour are both cheap |
+| [41](41-three-flushes.md) | From eleven flushes for each block to three |
+| [42](42-founding.md) | Agreeing on seeds before there is a log |
+| [43](43-coming-back-and-moving.md) | Telling an old disk from a current one, and moving a shard |
+
+| | speed and scale |
+| --- | --- |
+| [50](50-where-the-wait-goes.md) | Where the wait goes |
+| [51](51-against-the-baseline.md) | Against the baseline, and against the others |
+| [55](55-packets-not-signatures.md) | Packets, not signatures, limit many machines |
+| [56](56-how-far-it-scales.md) | How far it scales |
+| [57](57-a-pause-that-cost-two-disks.md) | A pause that cost two disks |
+
+| | bidders |
+| --- | --- |
+| [60](60-what-a-bidder-believes.md) | What a bidder believes, and when |
+| [61](61-the-cost-of-being-a-client.md) | The cost of being a client |
+| [62](62-a-cluster-on-one-machine.md) | A cluster on one machine, its record, and its load |
+| [63](63-a-worker-that-stays-behind.md) | A worker that falls behind, and stays there |
+| [85](85-the-bidders-agent.md) | The bidder's agent and its page |
+
+| | breaking the cluster |
+| --- | --- |
+| [70](70-one-host.md) | One handle to the world, real or simulated |
+| [71](71-what-the-simulator-found.md) | What the simulator found, and what it missed |
+| [72](72-seven-machines.md) | Seven machines that really fail |
+| [80](80-reading-the-code-as-an-enemy.md) | Reading the code as an enemy |
+| [81](81-tests-that-see-cheating-and-leaks.md) | Tests that see cheating, and leaks |
+| [82](82-attacking-the-handover.md) | Attacking the handover |
+| [88](88-the-independent-check.md) | An independent check of the promises |
+| [89](89-planted-bugs.md) | Twenty-eight planted bugs |
+| [90](90-bad-input-and-200-rounds.md) | Bad input, and 200 rounds in a row |
+
+| | last looks |
+| --- | --- |
+| [91](91-programs-written-to-get-through.md) | Programs written to get through the compiler |
+| [92](92-when-a-bidder-sets-the-size.md) | When a bidder sets the size |
+| [93](93-a-second-look-at-random-programs.md) | A second look at the random programs |
+| [94](94-three-paths-from-a-fresh-clone.md) | Three paths, from a fresh clone |
+| [95](95-reading-it-as-a-newcomer.md) | Reading it as a newcomer |
+| [96](96-the-last-check.md) | The last check |
