@@ -104,6 +104,7 @@ other code, which has not changed.
 **Since then** both rates of dialling have a test, and so have two promises that the list lacked: a request to the agent may be repeated, and
 rounds go on after a power cut. That takes five operators 10.3 s, a little over the two grace periods that the runbook gave, so we corrected it.
 
-Telling a peer our progress still has no test, because the one that we wrote fails. After an outage of 50 ms it helps: the circuit ends in 39 ms
-for 188. After one of a second it does nothing, 639 ms either way: a peer that has already asked in vain does not ask again before its timer,
-up to 0.8 s later. That costs only time.
+Telling a peer our progress on a new link had no test either, and the first that was written failed. After an outage of a second it did nothing,
+639 ms either way, since a peer that had asked in vain did not ask again before its timer. Asking again on every report of progress would cure
+that, but a report follows each request, so two operators would chase each other whenever an answer was held back. Now a new link begins with the
+greeting of a restart, at which both ends forget what they have asked. Triples that were asked for in vain still wait for the timer.

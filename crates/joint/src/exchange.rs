@@ -118,6 +118,10 @@ impl Exchange {
         }
     }
 
+    pub fn forget_requests(&mut self, peer: OperatorId) {
+        self.peers[peer].asked = 0;
+    }
+
     fn ask_if_missed(&mut self, context: &Context, peer: OperatorId) {
         let Peer { asked, missed, .. } = self.peers[peer];
         if (asked..missed).contains(&self.next) {

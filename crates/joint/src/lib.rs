@@ -121,9 +121,10 @@ impl Computation {
         }
     }
 
-    /// Says that the link to a peer is new, so that the peer asks at once for what the old one lost.
+    /// Says that the link to a peer is new, so that both ask at once for what the old one lost.
     pub fn reconnected(&self, to: OperatorId) {
-        self.shared.tell_all_progress(to);
+        self.shared.context.send(to, &Message::Hello);
+        self.shared.start_afresh(to);
     }
 
     /// Makes triples for so many ANDs in all, evenly over the streams. Operators need not want the same:
@@ -177,7 +178,7 @@ impl Shared {
             return;
         }
         match message {
-            Message::Hello => self.tell_all_progress(from),
+            Message::Hello => self.start_afresh(from),
             Message::Progress { stream, blocks, vectors } => {
                 self.with_pool(|pool, turn| pool.note_missed(turn, from, stream, blocks));
                 self.channel(stream).exchange.lock().note_missed(context, from, vectors);
@@ -203,8 +204,12 @@ impl Shared {
         }
     }
 
-    fn tell_all_progress(&self, to: OperatorId) {
-        (0..self.context.shape.streams()).for_each(|stream| self.tell_progress(to, stream));
+    /// Whatever was on its way between us and this peer may be lost.
+    fn start_afresh(&self, peer: OperatorId) {
+        for stream in 0..self.context.shape.streams() {
+            self.channel(stream).exchange.lock().forget_requests(peer);
+            self.tell_progress(peer, stream);
+        }
     }
 
     /// Lets a peer that has fallen behind ask for each thing at once, and not after a wait.

@@ -17,7 +17,7 @@ pub const MAX_FRAME_BYTES: usize = 2 * Shape::LARGEST.block_bytes() + 1024;
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
-    /// "I have just started, with nothing."
+    /// "I have just started, or my link to you has. Expect no answer to what you asked before."
     Hello,
     /// "I have started so many blocks and sent so many vectors; if you lack any, ask."
     Progress {

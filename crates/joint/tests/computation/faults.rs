@@ -6,7 +6,10 @@ use crate::{
     is_claim, is_products,
 };
 use bulkhead_joint::wire::{Message, Part};
-use bulkhead_primitives::Committee::{Four, Seven};
+use bulkhead_primitives::{
+    Committee::{Four, Seven},
+    OperatorId,
+};
 use std::{collections::BTreeMap, time::Duration};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -116,6 +119,32 @@ fn a_laggard_catches_up_without_waiting_for_each_layer() {
         assert_eq!(cluster.evaluate([5]).await, result);
         assert_eq!(world.paths().get("joint-ask-vectors"), None);
     });
+}
+
+/// All five are needed, and one has heard nothing from another for so long that it seldom asks any more.
+#[test]
+fn a_peer_asks_at_once_for_what_an_old_link_lost() {
+    let finish = |is_told: bool| {
+        simulate(Seven, 9, |cluster, world| async move {
+            cluster.start(0..5);
+            (0..5).for_each(|operator| cluster.operator(operator).want(circuit_ands()));
+            world.sleep(5 * SECOND).await;
+            cluster.tamper(|_, from, to, message| ((from, to) != (0, 1)).then_some(message));
+            let result = cluster.evaluate(0..5);
+            world.sleep(SECOND).await;
+            assert!(!result.is_finished());
+
+            cluster.tamper(|_, _, _, message| Some(message));
+            let mended = world.now();
+            if is_told {
+                cluster.operator(0).reconnected(OperatorId(1));
+            }
+            result.await;
+            world.now().since(mended)
+        })
+    };
+    let (told, untold) = (finish(true), finish(false));
+    assert!(told < SECOND / 10 && untold > SECOND / 2, "{told:?} and {untold:?}");
 }
 
 /// Five run ahead of two laggards, two of the five fall silent, and the laggards are needed.
