@@ -40,6 +40,10 @@ pub enum Message {
         epoch: Epoch,
         seeds: Vec<(Holders, Seed)>,
     },
+    /// The answer if those seeds are gone.
+    Erased {
+        before: Epoch,
+    },
     /// My signatures on motions, by their digests.
     Approvals(Vec<(Digest, Signature)>),
     Cleared(Certificate<Cleared>),
@@ -63,7 +67,7 @@ impl Message {
             Self::Founding(_) | Self::Locked(_) | Self::Founded(_) | Self::Renewing { .. } => {
                 ("ceremony", 32)
             }
-            Self::WantSeeds(_) | Self::Seeds { .. } => ("seeds", 32),
+            Self::WantSeeds(_) | Self::Seeds { .. } | Self::Erased { .. } => ("seeds", 32),
             Self::Approvals(_) => ("approvals", 256),
             Self::Cleared(_) => ("shards", 1024),
             Self::Head(_) | Self::Published(_) => ("windows", 128),

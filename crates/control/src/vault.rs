@@ -26,6 +26,8 @@ pub(crate) struct Contents {
     pub genesis: Option<Unanimous<Genesis>>,
     /// For the epoch after the log's, those of the ceremony that we last signed.
     pub seeds: BTreeMap<Epoch, HeldSeeds>,
+    /// The seeds of all earlier epochs are erased, and are never fetched again.
+    pub kept_from: Epoch,
     /// The highest life that this disk has announced.
     pub life: Life,
     /// This disk is known to have been empty or old, and the log has not recorded a new life since.

@@ -67,6 +67,12 @@ fn a_cheater_cannot_add_to_what_a_bidder_reads() {
     passes([207_419]);
 }
 
+/// Replaced disks got back only the seeds that a window needed, so a bidder that had been away could never read its results.
+#[test]
+fn old_results_can_be_read_after_disks_are_replaced() {
+    passes([281_937, 282_192, 287_843]);
+}
+
 /// The simulation's own mistakes: its bidders skipped windows after a restart, and its deadline could fall
 /// before the faults had ended.
 #[test]

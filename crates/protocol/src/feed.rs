@@ -25,8 +25,9 @@ pub enum Feed {
         epoch: Epoch,
         seeds: Bytes,
     },
+    /// The seeds of all earlier epochs are gone for good.
     Erase {
-        epoch: Epoch,
+        before: Epoch,
     },
     /// Where an operator, this one included, serves the shards of a deployment: an address for each.
     Routes {

@@ -221,9 +221,9 @@ impl Follower {
             Feed::Seeds { epoch, seeds } => {
                 view.seeds.insert(epoch, Arc::new(codec::decode(&seeds).map_err(|_| Error::OtherCluster)?));
             }
-            Feed::Erase { epoch } => {
-                view.seeds.remove(&epoch);
-                view.erased = view.erased.max(Some(epoch));
+            Feed::Erase { before } => {
+                view.seeds.retain(|epoch, _| *epoch >= before);
+                view.kept_from = view.kept_from.max(before);
             }
             Feed::Routes { operator, deployment, workers } => {
                 view.routes.insert((deployment, operator), workers.into());

@@ -13,8 +13,8 @@ const REMEMBERED_ROUNDS: u64 = 4;
 pub struct View {
     pub ledger: Ledger,
     pub seeds: BTreeMap<Epoch, Arc<Seeds>>,
-    /// The latest epoch whose seeds are gone for good.
-    pub erased: Option<Epoch>,
+    /// The seeds of all earlier epochs are gone for good.
+    pub kept_from: Epoch,
     pub routes: BTreeMap<(DeploymentId, OperatorId), Arc<[String]>>,
     /// The administrator has closed each deployment's windows up to this one.
     pub closed: BTreeMap<DeploymentId, Window>,
@@ -25,7 +25,7 @@ impl View {
         Self {
             ledger,
             seeds: BTreeMap::new(),
-            erased: None,
+            kept_from: 0,
             routes: BTreeMap::new(),
             closed: BTreeMap::new(),
         }

@@ -6,6 +6,9 @@
 //! While it cannot finish, the old epoch goes on.
 //!
 //! A seed counts only if it opens the log's commitment, whether it came from our disk or from a peer.
+//!
+//! Seeds that no window needs are kept a while for bidders, whose private results cannot be read without them.
+//! So those are fetched back too, unless t + 1 peers say that they have erased them.
 
 use super::Node;
 use crate::{
@@ -28,6 +31,8 @@ pub(super) struct Epochs {
     began: Time,
     /// Since when no unpublished window has needed each of the epochs that we still hold.
     unused_since: BTreeMap<Epoch, Time>,
+    /// The first epoch that each peer says it has not erased.
+    peers_keep_from: BTreeMap<OperatorId, Epoch>,
     /// The epoch that has been called for.
     called: Option<Epoch>,
     /// The attempt that each peer last took part in.
@@ -44,8 +49,8 @@ struct Renewal {
 
 impl Epochs {
     pub fn new(now: Time) -> Self {
-        let (held, unused_since, callers) = Default::default();
-        Self { held, began: now, unused_since, called: None, callers, renewal: None }
+        let (held, unused_since, peers_keep_from, callers) = Default::default();
+        Self { held, began: now, unused_since, peers_keep_from, called: None, callers, renewal: None }
     }
 
     pub fn awaited(&self) -> Option<Vec<OperatorId>> {
@@ -146,8 +151,10 @@ impl Node {
         self.ledger.deployments().iter().filter_map(needs).min().unwrap_or(self.ledger.epoch())
     }
 
+    /// The latest first.
     pub(super) fn missing_epochs(&self) -> impl Iterator<Item = Epoch> {
-        (self.oldest_needed_epoch()..=self.ledger.epoch())
+        (self.vault.contents.kept_from..=self.ledger.epoch())
+            .rev()
             .filter(|epoch| !self.epochs.held.contains_key(epoch))
     }
 
@@ -164,20 +171,36 @@ impl Node {
         if !self.rejoin.is_caught_up() {
             return Ok(());
         }
-        let (now, needed) = (self.seat.host.now(), self.oldest_needed_epoch());
-        let keep_for = Duration::from_secs(self.seat.config.policy.old_seeds_s);
-        let mut expired: Vec<Epoch> =
-            self.vault.contents.seeds.range(..needed).map(|(epoch, _)| *epoch).collect();
-        expired.retain(|&epoch| now.since(*self.epochs.unused_since.entry(epoch).or_insert(now)) >= keep_for);
-        for epoch in expired {
-            self.vault.contents.seeds.remove(&epoch);
+        let before = self.first_epoch_to_keep();
+        if before > self.vault.contents.kept_from {
+            self.vault.contents.kept_from = before;
+            self.vault.contents.seeds.retain(|epoch, _| *epoch >= before);
             self.vault.save().await?;
-            self.epochs.held.remove(&epoch);
-            self.epochs.unused_since.remove(&epoch);
-            self.workers.feed_erasure(epoch);
-            tracing::info!(path = "seeds-erased", epoch, "erased old seeds");
+            self.epochs.held.retain(|epoch, _| *epoch >= before);
+            self.epochs.unused_since.retain(|epoch, _| *epoch >= before);
+            self.workers.feed_erasure(before);
+            tracing::info!(path = "seeds-erased", before, "erased old seeds");
         }
         Ok(())
+    }
+
+    /// An epoch that no window needs goes when its time is up here, or at an honest peer.
+    fn first_epoch_to_keep(&mut self) -> Epoch {
+        let (now, needed) = (self.seat.host.now(), self.oldest_needed_epoch());
+        let keep_for = Duration::from_secs(self.seat.config.policy.old_seeds_s);
+        let unused = self.vault.contents.seeds.range(..needed).map(|(epoch, _)| *epoch);
+        let expired = unused
+            .filter(|&epoch| now.since(*self.epochs.unused_since.entry(epoch).or_insert(now)) >= keep_for);
+        let ours = expired.max().map_or(0, |epoch| epoch + 1);
+
+        let mut claims: Vec<Epoch> = self.epochs.peers_keep_from.values().copied().collect();
+        claims.sort_unstable();
+        let theirs = claims.into_iter().nth_back(self.seat.committee.witnesses() - 1).unwrap_or(0);
+        ours.max(theirs).min(needed)
+    }
+
+    pub(super) fn hear_erasure(&mut self, from: OperatorId, before: Epoch) {
+        self.epochs.peers_keep_from.insert(from, before);
     }
 
     fn complete(&self, epoch: Epoch, seeds: &HeldSeeds) -> Option<Seeds> {
@@ -200,6 +223,8 @@ impl Node {
             let shared = held.iter().filter(|(holders, _)| holders.contains(to));
             let seeds = shared.map(|(holders, seed)| (holders, seed.clone())).collect();
             self.door.send(to, &Message::Seeds { epoch, seeds });
+        } else if epoch < self.vault.contents.kept_from {
+            self.door.send(to, &Message::Erased { before: self.vault.contents.kept_from });
         }
     }
 

@@ -157,6 +157,7 @@ impl Node {
             Message::Renewing { attempt, part } => self.hear_renewal(from, attempt, part).await?,
             Message::WantSeeds(epoch) => self.lend_seeds(from, epoch),
             Message::Seeds { epoch, seeds } => self.take_seeds(epoch, seeds).await?,
+            Message::Erased { before } => self.hear_erasure(from, before),
             Message::Approvals(approvals) => self.hear_approvals(from, approvals),
             Message::Cleared(certificate) => self.hear_cleared(from, certificate).await?,
             Message::Head(vote) => self.hear_head(from, vote).await?,

@@ -122,8 +122,8 @@ impl Workers {
         self.feed(&seeds_feed(seeds));
     }
 
-    pub fn feed_erasure(&mut self, epoch: Epoch) {
-        self.feed(&Feed::Erase { epoch });
+    pub fn feed_erasure(&mut self, before: Epoch) {
+        self.feed(&Feed::Erase { before });
     }
 
     pub fn feed_routes(&mut self, operator: OperatorId, deployment: &Deployment, routes: &[String]) {
@@ -203,6 +203,7 @@ impl Node {
     fn start_feed(&mut self, index: usize) {
         let mut opening =
             vec![Feed::Start { me: self.seat.me, ledger: self.ledger.snapshot().clone().into() }];
+        opening.push(Feed::Erase { before: self.vault.contents.kept_from });
         opening.extend(self.epochs.held.values().map(seeds_feed));
         opening.extend(self.ledger.deployments().iter().flat_map(|deployment| self.all_routes(deployment)));
         self.workers.all[index].heard = self.seat.host.now();

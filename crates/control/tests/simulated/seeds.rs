@@ -100,3 +100,73 @@ fn a_cheater_who_asks_for_seeds_gets_only_its_own() {
         }
     });
 }
+
+/// Clears rounds until no window needs epoch 1, which a bidder may still want for its results.
+async fn leave_two_epochs_behind(cluster: &Cluster) {
+    for epoch in 1..=2 {
+        for operator in 0..3 {
+            cluster.ask(operator, Request::Renew { epoch }).await;
+        }
+        cluster.pass(2).await;
+    }
+    for round in 0..4 {
+        cluster.clear(&ALL, round).await;
+    }
+}
+
+async fn replace(cluster: &Cluster, operator: u8) {
+    cluster.control(operator).wipe();
+    cluster.boot(operator);
+    cluster.boot_worker(operator, 0);
+    cluster.ready(&[operator]).await;
+}
+
+#[test]
+fn seeds_that_are_kept_for_bidders_outlive_every_disk() {
+    simulate(3, async |cluster| {
+        cluster.start().await;
+        leave_two_epochs_behind(cluster).await;
+        let old = seeds(cluster, 1);
+        for operator in ALL {
+            replace(cluster, operator).await;
+            assert_eq!(cluster.status(operator).seeds, [0, 1, 2]);
+        }
+        cluster.pass(1).await;
+        assert!(seeds(cluster, 1) == old);
+    });
+}
+
+#[test]
+fn an_empty_disk_and_a_restarted_worker_both_learn_what_is_erased() {
+    simulate(3, async |cluster| {
+        cluster.policy.old_seeds_s = 20;
+        cluster.start().await;
+        leave_two_epochs_behind(cluster).await;
+        cluster.pass(21).await;
+        ALL.into_iter().for_each(|operator| cluster.boot(operator));
+        cluster.ready(&ALL).await;
+        cluster.boot_worker(1, 0);
+        replace(cluster, 0).await;
+        cluster.pass(2).await;
+        for operator in [0, 1] {
+            assert!(cluster.told(operator, 0, |told| told.seeds.keys().eq(&[2]) && told.kept_from == 2));
+        }
+    });
+}
+
+#[test]
+fn it_takes_an_honest_peer_to_say_that_seeds_are_gone() {
+    simulate(3, async |cluster| {
+        cluster.start().await;
+        leave_two_epochs_behind(cluster).await;
+        for (liar, left) in [(6, &[0, 1, 2][..]), (5, &[0, 1, 2]), (4, &[2])] {
+            let (key, victim) = (operator_key(OperatorId(liar)), operator_key(OperatorId(0)));
+            let host = cluster.control(liar).boot();
+            let link = host.connect("c0:1", &key, victim.public(), LIMITS).await.unwrap();
+            link.sender.send(codec::encode(&Greeting::Control));
+            link.sender.send(codec::encode(&Message::Erased { before: Epoch::MAX }));
+            cluster.pass(2).await;
+            assert_eq!(cluster.status(0).seeds, left);
+        }
+    });
+}

@@ -20,6 +20,7 @@ pub const LIMITS: Limits = Limits { frame_bytes: 1 << 24, queue_bytes: 1 << 24 }
 pub struct Told {
     pub ledger: Option<Ledger>,
     pub seeds: BTreeMap<Epoch, Seeds>,
+    pub kept_from: Epoch,
     /// Its shards of deployment 0, and whether each was fresh.
     pub shards: BTreeMap<u16, bool>,
     pub routes: BTreeMap<OperatorId, Vec<String>>,
@@ -60,7 +61,7 @@ impl Told {
             Feed::Start { ledger, .. } => self.ledger = Ledger::restore(*ledger),
             Feed::Entry(entry) => self.ledger.as_mut().unwrap().replay(&entry).unwrap(),
             Feed::Seeds { epoch, seeds } => drop(self.seeds.insert(epoch, codec::decode(&seeds).unwrap())),
-            Feed::Erase { epoch } => drop(self.seeds.remove(&epoch)),
+            Feed::Erase { before } => (self.seeds, self.kept_from) = (self.seeds.split_off(&before), before),
             Feed::Routes { operator, workers, .. } => drop(self.routes.insert(operator, workers)),
             Feed::Assign { index, served, .. } => {
                 _ = self.shards.entry(index).or_insert(served == Served::Never)

@@ -85,7 +85,7 @@ fn fact(view: &View, account: &Account, request: Request) -> Option<Reply> {
         Request::PadKeys { epoch } => {
             let keys = match view.seeds.get(&epoch) {
                 Some(seeds) => codec::encode(&seeds.pad_keys(deployment.id, account.party)),
-                None if Some(epoch) <= view.erased => Default::default(),
+                None if epoch < view.kept_from => Default::default(),
                 None => return None,
             };
             Some(Reply::PadKeys { epoch, keys })
