@@ -24,6 +24,8 @@ pub struct Cluster {
     keys: Vec<SecretKey>,
     admin_key: SecretKey,
     pub bidders: Mutex<Vec<Arc<Bidder>>>,
+    /// How many of the scenario's exchanges have been proposed for deployment.
+    pub proposed: Mutex<usize>,
     /// The machines of the bidders that have read every result.
     finished: Arc<Mutex<BTreeSet<String>>>,
 }
@@ -66,9 +68,20 @@ impl Cluster {
         let (admin_key, history) = (SecretKey::generate(random), History::default());
         let admin = Admin::of_all(&world.host(), &contacts, &admin_key)?;
         world.set_weather(scenario.weather.clone());
-        let (wiretap, bidders, finished) = (Wiretap::new(history.clone()), Mutex::default(), Arc::default());
-        let cluster =
-            Self { world, scenario, contacts, admin, history, wiretap, keys, admin_key, bidders, finished };
+        let (wiretap, (bidders, proposed, finished)) = (Wiretap::new(history.clone()), Default::default());
+        let cluster = Self {
+            world,
+            scenario,
+            contacts,
+            admin,
+            history,
+            wiretap,
+            keys,
+            admin_key,
+            bidders,
+            proposed,
+            finished,
+        };
         cluster.members().iter().for_each(|member| cluster.boot(member));
         Ok(cluster)
     }
@@ -176,7 +189,8 @@ impl Cluster {
     /// Whether every running process of an honest operator has caught up, by its own account.
     pub async fn has_rejoined(&self, operator: OperatorId) -> bool {
         let status = self.status(operator).await.unwrap_or_default();
-        let deployed = self.scenario.exchanges.iter().take(status.deployments.len());
+        // A status can be older than a deployment whose shards the lost disk was already given.
+        let deployed = self.scenario.exchanges.iter().take(*self.proposed.lock());
         let mut shards = deployed.flat_map(|it| (0..it.program.shards).map(|index| (it.id, index)));
         let running = || self.nodes_of(operator).filter(|node| self.machine(&Member::Node(*node)).is_up());
         status.phase == Phase::Ready

@@ -118,6 +118,7 @@ async fn open(cluster: &Cluster) -> Result<Vec<Time>> {
     let (host, mut closes) = (cluster.world.host(), Vec::new());
     let genesis = cluster.admin.genesis().await.statement.id();
     for exchange in &cluster.scenario.exchanges {
+        *cluster.proposed.lock() += 1;
         exchange.deploy(&cluster.admin).await?;
         let schedule = exchange.open(&cluster.admin, &host).await?;
         closes
