@@ -121,7 +121,7 @@ impl Computation {
         }
     }
 
-    /// Says that the link to a peer is new, so that both ask at once for what the old one lost.
+    /// Says that the link to a peer is new, so that both ask at once for the vectors that the old one lost.
     pub fn reconnected(&self, to: OperatorId) {
         self.shared.context.send(to, &Message::Hello);
         self.shared.start_afresh(to);

@@ -73,6 +73,18 @@ fn old_results_can_be_read_after_disks_are_replaced() {
     passes([281_937, 282_192, 287_843]);
 }
 
+/// One of only five voters had skipped a view, and waited minutes for its certificate.
+#[test]
+fn the_log_goes_on_when_a_voter_has_skipped_a_view() {
+    passes([310_868, 316_178]);
+}
+
+/// The simulation killed two operators while a third, which it took to be back, had still to rebuild.
+#[test]
+fn an_operator_is_not_back_before_it_serves_a_new_deployment() {
+    passes([317_191]);
+}
+
 /// The simulation's own mistakes: its bidders skipped windows after a restart, and its deadline could fall
 /// before the faults had ended.
 #[test]

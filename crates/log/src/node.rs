@@ -31,6 +31,8 @@ use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
 /// After so many views without a block, a leader makes an empty one, which lets the engine forget them.
 const BARREN_VIEWS_MAX: View = 16;
+/// So many certificates are kept to be sent again. Later ones are left for the engine to fetch.
+const TRAIL_MAX: usize = 64;
 
 pub(crate) enum Command {
     Submit(Bytes),
@@ -58,6 +60,8 @@ pub(crate) struct Node {
     engine: Option<Engine>,
     /// The certificate that let the engine into its view.
     ticket: Option<Bytes>,
+    /// The certificates since the last final block, each with the view that it opens.
+    trail: BTreeSet<(View, Bytes)>,
     lead: Option<Lead>,
     /// What the engine has asked about blocks that we lack.
     questions: BTreeMap<Place, Vec<Question>>,
@@ -125,6 +129,7 @@ impl Node {
             vote_from: None,
             engine: None,
             ticket: None,
+            trail: BTreeSet::new(),
             lead: None,
             questions: BTreeMap::new(),
             gap: None,
@@ -216,6 +221,9 @@ impl Node {
             Call::Verify { place, parent, answer } => self.ask(place, Question::Verify { parent, answer }),
             Call::Certify { place, answer } => self.ask(place, Question::Certify { answer }),
             Call::Entered { view, certificate } => {
+                if view > self.chain.tip().view + 1 && self.trail.len() < TRAIL_MAX {
+                    self.trail.insert((view, certificate.clone()));
+                }
                 if self.pace.enter(view) {
                     self.ticket = Some(certificate);
                 }
@@ -272,6 +280,7 @@ impl Node {
             self.deliveries.send(delivered.clone()).await.ok();
             self.pool.settle(&delivered);
             self.pace.finalized();
+            self.trail.retain(|(view, _)| *view > delivered.view() + 1);
             self.questions.retain(|place, _| place.view > delivered.view());
             self.tell_followers(&delivered);
             self.disk.archive.send(Job::Append(delivered)).await.ok();

@@ -78,6 +78,10 @@ impl Pace {
         true
     }
 
+    pub fn has_missed(&self) -> bool {
+        self.misses > 0
+    }
+
     pub fn finalized(&mut self) {
         self.misses = 0;
     }

@@ -202,6 +202,13 @@ impl Node {
             !questions.is_empty()
         });
         self.questions.keys().chain(&self.gap).for_each(|&place| self.broadcast(&Message::Want(place)));
+        // A peer that has skipped a view cannot vote without its certificate. The engine would fetch that, but
+        // waits for whole ticks on a peer that may be dead, and ticks grow rarer with each view that fails.
+        if self.pace.has_missed() && self.pool.len() > 0 {
+            for (_, certificate) in &self.trail {
+                self.broadcast(&Message::Engine(Channel::Certificates, certificate.clone()));
+            }
+        }
         if let Some(engine) = self.engine.as_ref().filter(|_| self.pace.tidy()) {
             engine.tick();
         }

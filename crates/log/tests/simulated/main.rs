@@ -145,6 +145,20 @@ fn no_vote_is_heard_before_it_is_on_the_disk() {
     });
 }
 
+/// The one that comes back is told of the last view that was given up, and cannot vote without the one before.
+#[test]
+fn the_fifth_voter_has_missed_a_view_and_two_that_saw_it_are_dead() {
+    simulate(60, async |cluster| {
+        let [away, dead] = next_two_leaders(&cluster);
+        [away, dead].iter().for_each(|&index| cluster.machine(index).crash());
+        cluster.world.sleep(millis(10_000)).await;
+        let also_dead = (dead + 3) % SIZE;
+        cluster.machine(also_dead).crash();
+        cluster.boot(away, Start::Voting);
+        assert!(cluster.order(&all_but(&[dead, also_dead])).await < millis(1000));
+    });
+}
+
 #[test]
 fn a_power_cut_everywhere_at_any_moment_loses_nothing_that_was_delivered() {
     simulate(2, async |cluster| {
