@@ -108,3 +108,17 @@ Telling a peer our progress on a new link had no test either, and the first that
 639 ms either way, since a peer that had asked in vain did not ask again before its timer. Asking again on every report of progress would cure
 that, but a report follows each request, so two operators would chase each other whenever an answer was held back. Now a new link begins with the
 greeting of a restart, at which both ends forget what they have asked. Triples that were asked for in vain still wait for the timer.
+
+## And after that mend
+
+An independent check repeated the runs, once each, on **e768b3e**. Nothing failed. All 28 schedules kept all 16 rules and passed the audit:
+1,632,474 agreed sheets and 3,881,974 results, in 20 minutes. Two had far more sheets refused as late than in the table: `restart-with-two-dead`
+30.6% and `all-killed-in-clearing` 18.7%, each for 0.2%. More than two fail in both, so `timely` does not apply. A run that passes is not kept, and
+we do not know the cause. `workers-in-clearing` and `all-killed-early` stayed high, at 30.9% and 38.0%.
+
+The soak passed: 200 rounds, 37 faults, 820,850 bids, and 2,859 of 70,127 sheets late, over twice as many as before. Memory grew 1.03 and 1.12
+times, where 1.15 is allowed.
+
+We read the mend, and found no fault. A greeting is never answered by a greeting, so it cannot loop. It is charged as a request, makes us ask only
+its sender again, and nothing that follows it depends on a secret. Its test covers the end that is greeted, and not the end that dialled. The 10.3 s
+after a power cut is for one seed, two auctions, five sound operators with `grace` on, and the first bidder to get a result.
