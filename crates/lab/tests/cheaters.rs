@@ -151,7 +151,8 @@ fn a_leaders_rubbish_has_no_effect_and_what_it_leaves_out_gets_in() {
 
 #[test]
 fn two_leaders_in_a_row_that_look_alive_and_say_nothing_are_timed_out() {
-    withstands(Cheat::MuteLeader, &["cheated: kept its block to itself"]);
+    let path = "cheated: kept its block to itself";
+    assert_eq!(withstands(Cheat::MuteLeader, &[path]).took(path), CHEATERS.len() as u64);
 }
 
 #[test]

@@ -104,6 +104,8 @@ struct State {
     closes: Vec<Time>,
     /// Set once it is known.
     end: Option<Time>,
+    /// When the latest fault began.
+    latest: Time,
 }
 
 impl<'a> Saboteur<'a> {
@@ -119,9 +121,10 @@ impl<'a> Saboteur<'a> {
         state.closes = closes;
     }
 
-    /// No fault starts after this. `None` until the closes are known.
+    /// When faults stop being drawn, or later if disks are still being wiped in turn. `None` until the closes are known.
     pub fn end(&self) -> Option<Time> {
-        self.state.borrow().end
+        let state = self.state.borrow();
+        state.end.map(|end| end.max(state.latest))
     }
 
     /// The operators that neither cheat, nor are dead, nor may have lost data without knowing.
@@ -231,6 +234,7 @@ impl<'a> Saboteur<'a> {
     ) {
         let names: Vec<_> = machines.iter().map(Machine::name).take(16).collect();
         tracing::info!(path = format!("fault: {fault:?}"), ?span, ?names);
+        self.state.borrow_mut().latest = self.cluster.world.now();
         machines.iter().for_each(start);
         self.cluster.world.sleep(span).await;
         machines.iter().for_each(end);

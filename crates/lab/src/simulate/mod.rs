@@ -37,7 +37,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 /// How long faults go on if they keep the programs from ever being deployed.
 const FOUNDING_TROUBLE_MAX: Duration = Duration::from_secs(30);
-/// How long all may take after the last window was to close. Faults have ended within a quarter of this.
+/// How long all may take after the last window was to close, or the last fault began. Faults have ended within a quarter of this.
 const OVERTIME_MAX: Duration = Duration::from_secs(180);
 const INSPECTION_TIME_MAX: Duration = Duration::from_secs(120);
 
