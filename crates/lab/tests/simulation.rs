@@ -85,6 +85,18 @@ fn an_operator_is_not_back_before_it_serves_a_new_deployment() {
     passes([317_191]);
 }
 
+/// A cheater kept asking for the oldest results, and the control nodes did little but read them from slow disks.
+#[test]
+fn a_flood_of_questions_does_not_hold_up_results() {
+    passes([342_235]);
+}
+
+/// The deadline fell while disks were still being wiped in turn.
+#[test]
+fn the_deadline_counts_from_the_last_fault() {
+    passes([345_546]);
+}
+
 /// The simulation's own mistakes: its bidders skipped windows after a restart, and its deadline could fall
 /// before the faults had ended.
 #[test]

@@ -15,7 +15,7 @@ use crate::{
     message::{Message, Standing},
     vault::Vault,
 };
-use bulkhead_host::{Inbox, Mesh, Task};
+use bulkhead_host::{Inbox, Mesh, Ration, Task};
 use bulkhead_log::{Final, Log, Timing};
 use bulkhead_primitives::{DeploymentId, OperatorId, Signed, Statement, Time, codec};
 use bulkhead_protocol::{
@@ -43,6 +43,8 @@ pub(crate) struct Node {
     series: BTreeMap<DeploymentId, Series>,
     /// What each peer last said of its deployments, and when.
     standings: BTreeMap<OperatorId, (Time, Vec<Standing>)>,
+    /// The time spent reading results for each peer.
+    reading: Ration<OperatorId>,
     /// Reads of the log for the administrator.
     readers: Vec<Task>,
 }
@@ -86,6 +88,7 @@ impl Node {
             workers: Workers::new(&seat, &vault.contents.layout),
             genesis: founded.genesis,
             standings: BTreeMap::new(),
+            reading: Ration::new(publishing::READING_PERIOD),
             readers: Vec::new(),
             seat,
             vault,

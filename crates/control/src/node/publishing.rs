@@ -16,13 +16,19 @@ use bulkhead_protocol::{
     ledger::{Deployment, Ledger, Stand},
     results::{Cleared, Head, Publication},
 };
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 /// How many rounds before the last published one the ledger remembers, for workers that lag.
 const ROUNDS_REMEMBERED: u64 = 4;
 /// How far past the first unpublished window a peer's certificates and signatures are kept.
 const ROUNDS_AHEAD_MAX: u64 = 2;
 const WINDOWS_AT_ONCE_MAX: usize = 16;
+pub(super) const READING_PERIOD: Duration = Duration::from_secs(1);
+/// How long we read for one peer in such a period.
+const READING_MICROS_MAX: usize = 50_000;
 /// Each takes up to 128 bytes. No deployment may have more.
 pub(super) const SHARDS_IN_A_FRAME: usize = LIMITS.frame_bytes / 256;
 
@@ -217,8 +223,15 @@ impl Node {
             .collect())
     }
 
+    /// Old windows come from the disk, and all else waits meanwhile. So a peer has only a share of our time.
     pub(super) async fn supply_published(&mut self, to: OperatorId, from: Window) -> Result<(), Error> {
+        let start = self.seat.host.now();
+        if !self.reading.take(start, to, 0, READING_MICROS_MAX) {
+            return Ok(());
+        }
         let windows = self.read_published(from).await?;
+        let end = self.seat.host.now();
+        _ = self.reading.take(end, to, end.since(start).as_micros() as usize, READING_MICROS_MAX);
         if !windows.is_empty() {
             self.door.send(to, &Message::Published(windows));
         }

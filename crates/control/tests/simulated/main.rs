@@ -7,9 +7,11 @@ mod seeds;
 mod stand_in;
 mod workers;
 
-use bulkhead_primitives::OperatorId;
+use bulkhead_control::message::{Greeting, LIMITS, Message};
+use bulkhead_primitives::{OperatorId, Window, codec};
 use bulkhead_protocol::{
     admin::Reply,
+    fixtures::operator_key,
     motion::{Change, Motion, Program},
 };
 use bulkhead_simulator::{Simulation, Weather};
@@ -117,5 +119,28 @@ fn windows_are_published_in_one_order_in_a_storm_with_two_operators_dead() {
         cluster.clear(&ALL, 0).await;
         [0, 1].into_iter().for_each(|operator| cluster.control(operator).crash());
         cluster.clear(&ALL[2..], 3).await;
+    });
+}
+
+/// The first windows are on the disk by now, which is slow, and the one who is asked for them is needed.
+#[test]
+fn a_cheater_that_keeps_asking_for_old_results_holds_up_no_new_ones() {
+    simulate(1, async |cluster| {
+        cluster.start().await;
+        for round in 0..66 {
+            cluster.clear(&ALL, round).await;
+        }
+        cluster.control(0).set_flush_time_max(Duration::from_millis(50));
+        cluster.control(5).crash();
+        let (host, victim) = (cluster.control(6).boot(), operator_key(OperatorId(0)));
+        let link = host.connect("c0:1", &operator_key(OperatorId(6)), victim.public(), LIMITS).await.unwrap();
+        link.sender.send(codec::encode(&Greeting::Control));
+        for _ in 0..2_000 {
+            link.sender.send(codec::encode(&Message::WantPublished(Window::first(0))));
+            host.sleep(Duration::from_millis(10)).await;
+        }
+        let start = host.now();
+        cluster.clear(&ALL[..5], 66).await;
+        assert!(host.now().since(start) < Duration::from_secs(2), "{:?}", host.now().since(start));
     });
 }
