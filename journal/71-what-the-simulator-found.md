@@ -19,7 +19,7 @@ two faults in five wait for the next close.
 | 2228, 3078 | A worker was down for a while, so its shard moved to a sibling's empty disk. With t operators faulty there were never five to rebuild from, although the old disk had come back | the old worker hands its journals over |
 | 2005, 2967, 3068 | The simulation's own mistakes: a bidder that skipped a window after a restart, and a deadline that fell while faults still struck | the deadline counts from the last close |
 
-Every one of the system's bugs was a stall, none a wrong result. Two of the four have the same shape: *the system declared a disk lost
+Every one of these bugs of the system's was a stall, none a wrong result. Two of the four have the same shape: *the system declared a disk lost
 that was not*, and so spent one of the two faults that it can bear.
 
 For the move we weighed three other answers. Calling it outside the fault model was tempting, since a move is defined as a lost
@@ -65,22 +65,39 @@ At e598825, which we took for final, seeds 200,000 to 209,999 and 104 more with 
 | 207419 | A cheater showed a bidder another's excerpt. Every result in it was true and certified, but two readings of one window now differed | a result stays only if [three answers have it](60-what-a-bidder-believes.md) |
 | 210029, 210043, 210054, 210077, 210095, all with 640 bidders | A busy link broke again and again within 2 s of being made, which the dialler took for a peer that hangs up. It backed off, and the round stalled | a link that has taken 64 frames is redialled at once |
 
-So it was done again, at b497f12. **Seeds 250,000 to 259,999 passed, and 270,000 to 270,119 with all 640 bidders**: 128 hours of virtual time
-in 8 minutes on 10 VMs. How many of the 10,000 reached each thing:
+Then 10,120 new seeds passed at b497f12, and we took *that* for final. But a small change shifted every schedule, and the next ten thousand
+did not pass. From then on we ran twenty thousand after each mend.
+
+| seeds | what happened | mended by |
+| --- | --- | --- |
+| 281937, 282192, 287843 | **Lost data.** A replaced disk got back only the seeds that a window still needed, not those that are kept for bidders. After a few replacements, a bidder that had been away could never read its private results, and waited for ever | an operator fetches every epoch, unless t + 1 peers say that it is erased. Each records how far it has erased, and tells every worker that connects |
+| 310868, 316178 | One of only five voters had skipped a view, and could not vote without its certificate. Simplex asks a random peer, and waits whole ticks for a dead one, while [our ticks](40-a-clock-that-stops.md) grow rarer with each failed view | while views fail, each pulse carries the certificates since the last final block |
+| 342235 | A cheater kept asking for the oldest results. Each answer opened a file on a slow disk, in the control node's one loop, which then spent 99% of its time on that | a peer gets 50 ms of reading a second. Counting its questions had not been enough |
+| 317191, 345546 | The simulation's own mistakes. It took an operator for sound on a status older than the deployment, and so made three faulty. And its deadline fell while disks were still being wiped in turn | both counts were corrected |
+
+The second and third are the tail of the very wait that matters most, and no benchmark had shown them. Staged, with 300 seeds, the skipped view took
+89 ms at the median either way, but 10.7 s at worst before and 0.55 s after. The staged flood held a window up for 80 s, and now for under 2.
+
+The same shifts broke the test of two mute leaders, and showed that it had never tested their being timed out: the engine skips at once a leader
+that it has never heard from, and the cheater had confessed only by winning a race. It now casts one vote first.
+
+**At 0ec66bf, seeds 380,000 to 399,999 passed, and 410,000 to 410,119 with all 640 bidders**: 259 hours of virtual time in 6 minutes on 20 VMs.
+Our wrong guess was that one clean batch means much. Of four batches before it three had failures, 8 in 60,000 seeds, and each new
+kind came once or twice in twenty thousand. We expect that there are more. How many of the last 20,000 reached each thing:
 
 | | seeds |
 | --- | --- |
-| partitions, one-way cuts, isolation, pauses, skew, slowness, storms, full disks, crashes | 3,994 to 4,350 each |
-| deaths, old disks, power cuts, empty disks, long outages, all disks in turn, drains | 3,477, 3,116, 2,982, 2,968, 2,595, 2,017, 1,094 |
-| a crash with unsynced writes | 4,834 |
-| each of 16 cheating operators | 524 to 611 |
-| bidders that equivocate, flood, or stop at four receipts; that commit falsely | about 1,800 each; 346 |
-| a control node rejoins; after the grace period; finds its disk empty; old | 7,859; 4,325; 2,328; 1,839 |
-| intake recovers from a quorum; from the seals; after the grace period; from everyone | 7,593; 6,625; 3,114; 537 |
-| a book is searched for; a record adopted; results fetched; seeds recovered; a sheet recovered | 6,450; 5,927; 2,907; 2,764; 439 |
-| the pool runs dry; triples need proofs; vectors are asked for again | 7,438; 7,221; 6,634 |
-| a new epoch; a cheater is named | 4,863; 967 |
-| a shard is rebuilt; moves; is inherited | 4,726; 686; 69 |
-| the founding starts again; a bidder is not known yet; a frame is over the limit | 6; 1; 1 |
+| partitions, one-way cuts, isolation, pauses, skew, slowness, storms, full disks, crashes | 7,953 to 8,720 each |
+| deaths, old disks, empty disks, power cuts, long outages, all disks in turn, drains | 6,892; 6,201; 6,189; 5,996; 5,261; 4,042; 2,249 |
+| a crash with unsynced writes | 9,593 |
+| each of 16 cheating operators | 1,058 to 1,161 |
+| bidders that equivocate, flood, or stop at four receipts; that commit falsely | about 3,600 each; 700 |
+| a control node rejoins; after the grace period; finds its disk empty; old | 15,660; 8,622; 4,975; 3,628 |
+| intake recovers from a quorum; from the seals; after the grace period; from everyone | 15,267; 13,307; 6,163; 1,129 |
+| a book is searched for; a record adopted; results fetched; seeds recovered; a sheet recovered | 12,900; 12,012; 5,877; 5,747; 896 |
+| the pool runs dry; triples need proofs; vectors are asked for again | 14,833; 14,349; 13,239 |
+| a new epoch; a cheater is named | 9,842; 1,842 |
+| a shard is rebuilt; moves; is inherited | 9,702; 1,519; 168 |
+| the founding starts again; a frame is over the limit; a bidder is not known yet | 14; 4; 1 |
 
-Chance hardly reaches the last row, nor an inherited shard.
+Chance hardly reaches the last row, and no seed lasts long enough to erase an epoch. Only staged tests do that.
