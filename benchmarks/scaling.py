@@ -8,7 +8,7 @@ import statistics
 HERE = pathlib.Path(__file__).parent
 OPERATORS, SIZES = 7, (7, 28, 112, 1001)
 COLOURS = {"calm": "#0b6bcb", "curve": "#1a7f37", "full": "#bc4c00", "guide": "#8b949e"}
-NAMES = {"calm": "window 300 s", "curve": "window 120 s, which overloads", "full": "window 600 s, 5 times the bids", "guide": "linear, or the model"}
+NAMES = {"calm": "window 300 s", "curve": "window 120 s, overloaded", "full": "window 600 s, 5 times the bids", "guide": "linear, or the model"}
 
 
 def read():
