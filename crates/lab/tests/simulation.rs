@@ -93,7 +93,7 @@ fn a_flood_of_questions_does_not_hold_up_results() {
 
 /// The deadline fell while disks were still being wiped in turn.
 #[test]
-fn the_deadline_counts_from_the_last_fault() {
+fn an_operator_that_is_wiped_late_has_time_to_rejoin() {
     passes([345_546]);
 }
 

@@ -121,10 +121,13 @@ impl<'a> Saboteur<'a> {
         state.closes = closes;
     }
 
-    /// When faults stop being drawn, or later if disks are still being wiped in turn. `None` until the closes are known.
+    /// No fault is drawn after this, though disks may still be wiped in turn. `None` until the closes are known.
     pub fn end(&self) -> Option<Time> {
-        let state = self.state.borrow();
-        state.end.map(|end| end.max(state.latest))
+        self.state.borrow().end
+    }
+
+    pub fn latest_fault(&self) -> Time {
+        self.state.borrow().latest
     }
 
     /// The operators that neither cheat, nor are dead, nor may have lost data without knowing.

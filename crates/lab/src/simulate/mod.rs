@@ -37,8 +37,10 @@ use std::{collections::BTreeMap, time::Duration};
 
 /// How long faults go on if they keep the programs from ever being deployed.
 const FOUNDING_TROUBLE_MAX: Duration = Duration::from_secs(30);
-/// How long all may take after the last window was to close, or the last fault began. Faults have ended within a quarter of this.
+/// How long all may take after the last window was to close. Most faults have ended within a quarter of this.
 const OVERTIME_MAX: Duration = Duration::from_secs(180);
+/// How long an operator has to rejoin if its disk is wiped so late that this runs past the overtime.
+const LATE_REJOIN_TIME_MAX: Duration = Duration::from_secs(45);
 const INSPECTION_TIME_MAX: Duration = Duration::from_secs(120);
 
 /// What came of a seed that kept every promise.
@@ -99,7 +101,10 @@ async fn play(cluster: &Cluster) -> Result<()> {
     };
     let overdue = async {
         let start = host.now();
-        while host.now() < saboteur.end().unwrap_or(start) + OVERTIME_MAX {
+        while host.now() < saboteur.end().unwrap_or(start) + OVERTIME_MAX
+            || (cluster.unfinished_bidders().is_empty()
+                && host.now() < saboteur.latest_fault() + LATE_REJOIN_TIME_MAX)
+        {
             host.sleep(Duration::from_secs(1)).await;
         }
     };
