@@ -305,8 +305,9 @@ impl Courier {
 
     fn settle(&mut self, id: SheetId, fate: Fate) {
         let Some(pending) = self.pending.remove(&id) else { return };
-        let verdict = Verdict { fate, at: self.host.now() };
         self.reporter.report(|| Event::Settled { sheet: pending.sheet.clone(), fate });
+        // Read after the observer has been told, so that no wait is reported as shorter than it saw.
+        let verdict = Verdict { fate, at: self.host.now() };
         self.scribe.send(Errand::Note(pending.window().round, Note::Fate(id, fate))).ok();
         self.settled.insert(id, (pending.sheet, verdict));
         for waiter in pending.waiters {

@@ -29,9 +29,10 @@ pub(super) struct Hearing {
 
 pub(super) async fn hear(play: Arc<Play>, client: Client, window: Window, focus: Focus) -> Result<Hearing> {
     let published = Arc::new(client.results(window, &focus).await?);
-    let (party, at) = (client.party(), play.host.now());
+    let party = client.party();
     play.tell(Happening::Results { party, published: published.clone() });
-    Ok(Hearing { party, at, published })
+    // The clock is read last, so that the report shows no shorter a wait than the history.
+    Ok(Hearing { party, at: play.host.now(), published })
 }
 
 /// Fails if two parties were shown different things.
