@@ -122,3 +122,19 @@ times, where 1.15 is allowed.
 We read the mend, and found no fault. A greeting is never answered by a greeting, so it cannot loop. It is charged as a request, makes us ask only
 its sender again, and nothing that follows it depends on a secret. Its test covers the end that is greeted, and not the end that dialled. The 10.3 s
 after a power cut is for one seed, two auctions, five sound operators with `grace` on, and the first bidder to get a result.
+
+## After the later seeds
+
+Each [mend](71-what-the-simulator-found.md#ten-thousand-new-seeds) called for the check again.
+
+| commit | schedules | the soak |
+| --- | --- | --- |
+| 59062e4 | all 28 kept all 16 rules: 1,549,477 sheets agreed and 3,723,398 results | passed |
+| 0ec66bf | 27 did. `three-paused` broke `report_is_true`, by 0.8 ms | passed, with memory growing 1.13 times where 1.15 is allowed |
+
+No bid or result was wrong. The report had read the clock for a receipt just before the history did, and the process stalled in between. It now
+reads it just after (f702d26), and the rule is unchanged.
+
+The check also judged three tests that we had changed. The simulator's count of who has rejoined is as strict, and the mute leader stricter. **Its new
+deadline was not**: a slow rejoin could push back its own deadline, and the bidders' with it. So bidders have the old one again, and a disk that is wiped
+late gets 45 s. The 20,000 seeds at 0ec66bf ran under the looser one.
