@@ -107,6 +107,6 @@ loses frames. Simplex repeats its vote to give up, but never a proposal or a vot
 We traced that in the second; the first only looks the same. Repeating certificates may have made it likelier, since more frames mean more resets.
 
 `experiments/repeat-votes.patch` has a pulse repeat our last two votes as well. With it both seeds pass, as did 8,500 new ones and 120 with all bidders. But the
-test of two mute leaders fails with it, we do not yet know why, and it has no staged test. So it is not applied.
+test of two mute leaders fails with it (only one of them withholds a block, and we do not yet know why), and it has no staged test. So it is not applied.
 
 Any change shifts a schedule, which is why 317191 and 345546 no longer guard their corrections.

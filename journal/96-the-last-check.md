@@ -131,10 +131,11 @@ Each [mend](71-what-the-simulator-found.md#ten-thousand-new-seeds) called for th
 | --- | --- | --- |
 | 59062e4 | all 28 kept all 16 rules: 1,549,477 sheets agreed and 3,723,398 results | passed |
 | 0ec66bf | 27 did. `three-paused` broke `report_is_true`, by 0.8 ms | passed, with memory growing 1.13 times where 1.15 is allowed |
+| f702d26 | all 28 kept all 16 rules: 1,571,647 sheets agreed, 375,112 late, and 3,753,421 results | not repeated |
 
 No bid or result was wrong. The report had read the clock for a receipt just before the history did, and the process stalled in between. It now
 reads it just after (f702d26), and the rule is unchanged.
 
 The check also judged three tests that we had changed. The simulator's count of who has rejoined is as strict, and the mute leader stricter. **Its new
 deadline was not**: a slow rejoin could push back its own deadline, and the bidders' with it. So bidders have the old one again, and a disk that is wiped
-late gets 45 s. The 20,000 seeds at 0ec66bf ran under the looser one.
+late gets 45 s, which a further check found as strict. The 20,000 seeds at 0ec66bf ran under the looser one.
