@@ -1,21 +1,21 @@
 //! Answers every pulse at once, so that nobody passes over it, and then neither proposes nor votes.
 //!
-//! Only its first vote goes out, since the engine does not wait for a leader that it has never heard from.
+//! Each peer gets its first vote, since the engine does not wait for a leader that it has never heard from.
 
-use crate::intercept::{Insider, Line, Meddler, Message};
+use crate::intercept::{Insider, Line, Meddler, Message, Peer};
 use bulkhead_log::{Channel, Message as Log};
+use std::collections::BTreeSet;
 
 #[derive(Default)]
 pub struct MuteLeader {
-    votes: usize,
+    heard_by: BTreeSet<Peer>,
 }
 
 impl Meddler for MuteLeader {
-    fn outgoing(&mut self, insider: &mut Insider, _: &Line, message: Message) -> Vec<Message> {
+    fn outgoing(&mut self, insider: &mut Insider, line: &Line, message: Message) -> Vec<Message> {
         match message {
             Message::Log(Log::Block(_)) => insider.confess("kept its block to itself"),
-            Message::Log(Log::Engine(Channel::Votes, _)) if self.votes < insider.peers().len() => {
-                self.votes += 1;
+            Message::Log(Log::Engine(Channel::Votes, _)) if self.heard_by.insert(line.peer.clone()) => {
                 return vec![message];
             }
             Message::Log(Log::Engine(..) | Log::Finals(_)) => {}
