@@ -97,6 +97,12 @@ fn an_operator_that_is_wiped_late_has_time_to_rejoin() {
     passes([345_546]);
 }
 
+/// With only five voters on a lossy network, view after view failed, and each took twice as long as the last.
+#[test]
+fn the_log_goes_on_when_proposals_are_lost() {
+    passes([422_126, 425_276]);
+}
+
 /// The simulation's own mistakes: its bidders skipped windows after a restart, and its deadline could fall
 /// before the faults had ended.
 #[test]

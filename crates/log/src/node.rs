@@ -62,6 +62,8 @@ pub(crate) struct Node {
     ticket: Option<Bytes>,
     /// The certificates since the last final block, each with the view that it opens.
     trail: BTreeSet<(View, Bytes)>,
+    /// The frames of our last two votes, which may be for one view's block and the next one's.
+    votes: [Option<Bytes>; 2],
     lead: Option<Lead>,
     /// What the engine has asked about blocks that we lack.
     questions: BTreeMap<Place, Vec<Question>>,
@@ -130,6 +132,7 @@ impl Node {
             engine: None,
             ticket: None,
             trail: BTreeSet::new(),
+            votes: [None, None],
             lead: None,
             questions: BTreeMap::new(),
             gap: None,
@@ -228,6 +231,7 @@ impl Node {
                     self.ticket = Some(certificate);
                 }
             }
+            Call::Voted(frame) => self.votes = [self.votes[1].take(), Some(frame)],
             Call::Finalized(proof) => self.chain.add_proof(proof),
             Call::Quit { view, voter } => self.pace.quit(view, voter),
             Call::Flushed(span) => self.pace.flushed(span),
@@ -296,15 +300,15 @@ impl Node {
             return Time::NEVER;
         }
         let (now, round_trip) = (self.host.now(), self.peers.round_trip());
-        let in_flight = self.chain.in_flight(turn.parent);
+        let (in_flight, patience) = (self.chain.in_flight(turn.parent), self.pace.least_patience(round_trip));
         // An empty block is only for when the one before it has not become final by itself.
         let (due, wait) = match self.pool.submitters_of_any_but(&in_flight)[..] {
-            [] => (stalled, self.pace.patience(round_trip) / 2),
+            [] => (stalled, patience / 2),
             [only] if only == self.config.me => (gathering, self.pace.gathering(round_trip) + round_trip / 2),
             _ => (gathering, self.pace.gathering(round_trip)),
         };
         // The second bound is for a clock that was set back.
-        let due = *due.insert(due.unwrap_or(now + wait).min(now + self.pace.patience(round_trip)));
+        let due = *due.insert(due.unwrap_or(now + wait).min(now + patience));
         if now < due {
             return due;
         }

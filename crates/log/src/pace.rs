@@ -102,13 +102,14 @@ impl Pace {
         self.quitters.get(&self.view).map_or(0, BTreeSet::len)
     }
 
-    pub fn patience(&self, round_trip: Duration) -> Duration {
+    fn patience(&self, round_trip: Duration) -> Duration {
         let doublings = self.misses.saturating_sub(self.committee.faults()).min(DOUBLINGS_MAX);
-        round_trip
-            .saturating_add(self.flush)
-            .saturating_mul(2)
-            .saturating_add(self.timing.slack)
-            .saturating_mul(1 << doublings)
+        self.least_patience(round_trip).saturating_mul(1 << doublings)
+    }
+
+    /// All that a leader may count on, since its voters may have seen fewer views fail than it has.
+    pub fn least_patience(&self, round_trip: Duration) -> Duration {
+        round_trip.saturating_add(self.flush).saturating_mul(2).saturating_add(self.timing.slack)
     }
 
     /// Entries come in bunches, so a leader waits this long after the first for the rest.

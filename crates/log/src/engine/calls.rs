@@ -45,6 +45,8 @@ pub(crate) enum Call {
         certificate: Bytes,
     },
     Finalized(Proof),
+    /// This frame holds a vote of ours that is on our disk.
+    Voted(Bytes),
     /// A participant has given up on a view.
     Quit {
         view: View,

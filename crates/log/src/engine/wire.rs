@@ -1,7 +1,7 @@
 //! The engine's three channels, carried by our mesh.
 
 use super::{
-    Rules,
+    Call, Rules,
     gate::{Gate, Output},
 };
 use crate::{Channel, Message};
@@ -100,6 +100,7 @@ impl CheckedSender for Addressed<'_> {
         let frame = codec::encode(&Message::Engine(*channel, message.into().coalesce().into()));
         if *channel == Channel::Votes {
             gate.note_vote();
+            gate.pass(Output::Call(Call::Voted(frame.clone())));
         }
         gate.pass(Output::Frame(
             self.recipients.iter().filter_map(|key| rules.operator(key)).collect(),

@@ -202,16 +202,23 @@ impl Node {
             !questions.is_empty()
         });
         self.questions.keys().chain(&self.gap).for_each(|&place| self.broadcast(&Message::Want(place)));
-        // A peer that has skipped a view cannot vote without its certificate. The engine would fetch that, but
-        // waits for whole ticks on a peer that may be dead, and ticks grow rarer with each view that fails.
         if self.pace.has_missed() && self.pool.len() > 0 {
-            for (_, certificate) in &self.trail {
-                self.broadcast(&Message::Engine(Channel::Certificates, certificate.clone()));
-            }
+            self.repeat_for_engine();
         }
         if let Some(engine) = self.engine.as_ref().filter(|_| self.pace.tidy()) {
             engine.tick();
         }
+    }
+
+    /// Five voters can spare nobody, and the engine is slow to make up for a lost frame: its retries wait for
+    /// ticks, which grow rarer with each view that fails.
+    fn repeat_for_engine(&self) {
+        // A peer that has skipped a view cannot vote without its certificate, and may ask a dead peer for it.
+        for (_, certificate) in &self.trail {
+            self.broadcast(&Message::Engine(Channel::Certificates, certificate.clone()));
+        }
+        // A proposal, or a vote for one, the engine never repeats at all.
+        self.votes.iter().flatten().for_each(|frame| self.mesh.broadcast(frame.clone()));
     }
 
     fn send_pulse(&mut self, to: OperatorId) {

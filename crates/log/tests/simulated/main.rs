@@ -159,6 +159,20 @@ fn the_fifth_voter_has_missed_a_view_and_two_that_saw_it_are_dead() {
     });
 }
 
+/// Five can spare no vote. If each lost frame costs a view, or if a leader that has grown more patient than one
+/// of its voters keeps that voter waiting, the patience doubles and doubles, and an entry takes minutes.
+#[test]
+fn five_voters_are_not_held_up_for_long_by_a_network_that_loses_frames() {
+    simulate(40, async |cluster| {
+        let dead = [0, cluster.world.rng().random_range(1..SIZE)];
+        dead.iter().for_each(|&index| cluster.machine(index).crash());
+        cluster.world.set_weather(Weather { loss: 0.15, ..Weather::STORMY });
+        for _ in 0..10 {
+            assert!(cluster.order(&all_but(&dead)).await < millis(20_000));
+        }
+    });
+}
+
 #[test]
 fn a_power_cut_everywhere_at_any_moment_loses_nothing_that_was_delivered() {
     simulate(2, async |cluster| {
