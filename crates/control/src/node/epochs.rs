@@ -15,6 +15,7 @@ use crate::{
     Error,
     ceremony::{Ceremony, Draw, HeldSeeds},
     message::{Message, Part},
+    vault::Contents,
 };
 use bulkhead_primitives::{Digest, Epoch, OperatorId, Statement, Time};
 use bulkhead_protocol::{
@@ -29,8 +30,6 @@ pub(super) struct Epochs {
     pub held: BTreeMap<Epoch, Seeds>,
     /// When we first saw the log's epoch.
     began: Time,
-    /// Since when no unpublished window has needed each of the epochs that we still hold.
-    unused_since: BTreeMap<Epoch, Time>,
     /// The first epoch that each peer says it has not erased.
     peers_keep_from: BTreeMap<OperatorId, Epoch>,
     /// The epoch that has been called for.
@@ -49,8 +48,8 @@ struct Renewal {
 
 impl Epochs {
     pub fn new(now: Time) -> Self {
-        let (held, unused_since, peers_keep_from, callers) = Default::default();
-        Self { held, began: now, unused_since, peers_keep_from, called: None, callers, renewal: None }
+        let (held, peers_keep_from, callers) = Default::default();
+        Self { held, began: now, peers_keep_from, called: None, callers, renewal: None }
     }
 
     pub fn awaited(&self) -> Option<Vec<OperatorId>> {
@@ -171,27 +170,41 @@ impl Node {
         if !self.rejoin.is_caught_up() {
             return Ok(());
         }
+        self.note_unused_epochs().await?;
         let before = self.first_epoch_to_keep();
         if before > self.vault.contents.kept_from {
             self.vault.contents.kept_from = before;
             self.vault.contents.seeds.retain(|epoch, _| *epoch >= before);
+            self.vault.contents.unused_since.retain(|epoch, _| *epoch >= before);
             self.vault.save().await?;
             self.epochs.held.retain(|epoch, _| *epoch >= before);
-            self.epochs.unused_since.retain(|epoch, _| *epoch >= before);
             self.workers.feed_erasure(before);
             tracing::info!(path = "seeds-erased", before, "erased old seeds");
         }
         Ok(())
     }
 
+    /// On the disk, or a node that keeps restarting would never erase anything.
+    async fn note_unused_epochs(&mut self) -> Result<(), Error> {
+        let (now, needed) = (self.seat.host.now(), self.oldest_needed_epoch());
+        let Contents { seeds, unused_since, .. } = &mut self.vault.contents;
+        let noted = unused_since.len();
+        for (&epoch, _) in seeds.range(..needed) {
+            unused_since.entry(epoch).or_insert(now);
+        }
+        if unused_since.len() > noted {
+            self.vault.save().await?;
+        }
+        Ok(())
+    }
+
     /// An epoch that no window needs goes when its time is up here, or at an honest peer.
-    fn first_epoch_to_keep(&mut self) -> Epoch {
+    fn first_epoch_to_keep(&self) -> Epoch {
         let (now, needed) = (self.seat.host.now(), self.oldest_needed_epoch());
         let keep_for = Duration::from_secs(self.seat.config.policy.old_seeds_s);
-        let unused = self.vault.contents.seeds.range(..needed).map(|(epoch, _)| *epoch);
-        let expired = unused
-            .filter(|&epoch| now.since(*self.epochs.unused_since.entry(epoch).or_insert(now)) >= keep_for);
-        let ours = expired.max().map_or(0, |epoch| epoch + 1);
+        let mut unused = self.vault.contents.unused_since.iter();
+        let ours =
+            unused.rfind(|(_, since)| now.since(**since) >= keep_for).map_or(0, |(epoch, _)| epoch + 1);
 
         let mut claims: Vec<Epoch> = self.epochs.peers_keep_from.values().copied().collect();
         claims.sort_unstable();

@@ -137,6 +137,21 @@ fn seeds_that_are_kept_for_bidders_outlive_every_disk() {
 }
 
 #[test]
+fn a_restart_does_not_put_off_the_erasure() {
+    simulate(3, async |cluster| {
+        cluster.policy.old_seeds_s = 60;
+        cluster.start().await;
+        leave_two_epochs_behind(cluster).await;
+        cluster.pass(40).await;
+        cluster.boot(0);
+        cluster.ready(&[0]).await;
+        assert_eq!(cluster.status(0).seeds, [0, 1, 2]);
+        cluster.pass(21).await;
+        assert_eq!(cluster.status(0).seeds, [2]);
+    });
+}
+
+#[test]
 fn an_empty_disk_and_a_restarted_worker_both_learn_what_is_erased() {
     simulate(3, async |cluster| {
         cluster.policy.old_seeds_s = 20;
