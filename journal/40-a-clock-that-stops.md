@@ -47,4 +47,4 @@ without a log. Passing over needs no agreement, and costs one hop.
 **Still slow:** at 25 ms a hop, two leaders that go mute exactly at the close cost 378 ms, since each takes a timeout and a hop.
 
 **A price that we saw late.** The engine's own retries run on this clock too, so they slow down just when views fail. That left a
-[heavy tail](71-what-the-simulator-found.md#ten-thousand-new-seeds) with exactly five voters, until our pulses took over repeating certificates.
+[heavy tail](71-what-the-simulator-found.md#ten-thousand-new-seeds) with exactly five voters, until our pulses took over repeating certificates, [and then votes](44-five-voters-and-lost-frames.md).

@@ -102,11 +102,7 @@ kind came once or twice in twenty thousand. We expect that there are more. How m
 
 Chance hardly reaches the last row, and no seed lasts long enough to erase an epoch. Only staged tests do that.
 
-There were. Of the next 10,000, at f702d26, **seeds 422126 and 425276 stall, and are not yet mended**. Both have exactly five voters on a network that
-loses frames. Simplex repeats its vote to give up, but never a proposal or a vote for one. So one lost frame costs a view, and each view twice the last.
-We traced that in the second; the first only looks the same. Repeating certificates may have made it likelier, since more frames mean more resets.
-
-`experiments/repeat-votes.patch` has a pulse repeat our last two votes as well. With it both seeds pass, as did 8,500 new ones and 120 with all bidders. But the
-test of two mute leaders fails with it (only one of them withholds a block, and we do not yet know why), and it has no staged test. So it is not applied.
+There were. Of the next 10,000, at f702d26, seeds 422126 and 425276 stalled, both with exactly five voters on a network that loses frames.
+That took [two mends](44-five-voters-and-lost-frames.md), although the first alone made both seeds pass.
 
 Any change shifts a schedule, which is why 317191 and 345546 no longer guard their corrections.
