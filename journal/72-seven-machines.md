@@ -25,3 +25,17 @@ load, with 4,961,332 bids all saved and a sound audit, but without plants or the
 
 A power cut costs about 10 s, of which 5 are the [grace period](43-coming-back-and-moving.md). Being one machine short cost nothing that we
 could see.
+
+## Again, at 78995d3
+Machines of the same size for the operators, and the same checks, with the faults declared rightly this time.
+
+| faults | rounds | bids saved | close to result (p99), by round | verdict |
+| --- | --- | --- | --- | --- |
+| Each of the 7 in turn is destroyed, and replaced by an empty machine | 16 of 45 s | 6,634,958 of 6,637,293 | 0.55 to 0.95 s | all right; 16 rules |
+| All 7 lose power just before a close. Then 3 are cut from 4 and from the bidders, from 3 s before a close to 8 s after. Then all 7 lose power about half a second after a close | 4 of 40 s | 1,598,201 of 1,661,151 | 10.0, 13.8, 10.1, 0.57 s | all right; 16 rules |
+
+All seven were destroyed under load, but the last came back only after the last close. Rounds were slower than before, also the one without
+a fault. VMs differ by up to two times between starts, and on one machine [the code is as quick as it was](../docs/performance.md).
+
+After the second power cut the slowest bidder had its result only after **34.8 s**. That fits a [known limit](../docs/limits.md#speed), though we did not
+trace it: a bidder that is only waiting asks again ever more seldom, and machines that lose power close no connection.
