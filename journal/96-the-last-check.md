@@ -139,3 +139,30 @@ reads it just after (f702d26), and the rule is unchanged.
 The check also judged three tests that we had changed. The simulator's count of who has rejoined is as strict, and the mute leader stricter. **Its new
 deadline was not**: a slow rejoin could push back its own deadline, and the bidders' with it. So bidders have the old one again, and a disk that is wiped
 late gets 45 s, which a further check found as strict. The 20,000 seeds at 0ec66bf ran under the looser one.
+
+## After the mends for five voters
+
+An independent check repeated the runs, once each, on **78995d3**. All 28 schedules kept all 16 rules and passed the audit: 1,635,273 sheets
+agreed, 311,486 late, and 3,909,321 results, in 19 minutes. The soak passed: 200 rounds, 37 faults, 841,187 bids, and 1,414 of 70,127 sheets
+late. Memory grew 1.03 and 0.97 times. No schedule loses frames at random or lasts until an erasure, so the rest is from the simulator.
+
+| taken out | what fails |
+| --- | --- |
+| repeating votes | the test of five voters, at seed 1 |
+| a leader's wait that does not double | the same, at seed 6 |
+| keeping on the disk since when seeds are unused | `a_restart_does_not_put_off_the_erasure` |
+| a worker's answer that the keys are gone | the test of a bidder that comes after the erasure. It restarts nobody, and does not guard the row above |
+| timing out a leader that looks alive | the test of two mute leaders, which is stuck |
+
+[The new mute leader](44-five-voters-and-lost-frames.md) is as strict as the old. The assertions are the same, and it still lets out at most six votes.
+
+A repeated vote waits for the disk as the first did, and the engine ignores a copy. In 300 seeds with five voters, lost frames, a slow disk and a
+restart, nobody was shunned and no disk was taken for old. With the repeat let out before the flush, seed 20 failed. No kept test looks for that.
+
+It found two things, which were open at that commit.
+
+- **A test of the log fails.** In seed 2 of `an_idle_log_moves_past_slow_leaders_before_it_needs_them` the log passes over three leaders, where
+  two are slow. The mend only shifted the schedule: 62 seeds of 300 pass over too many, and 61 did before it. Entries took under 100 ms in all.
+  It looks as if a tick that is meant for one view reaches the engine in the next.
+- **A long power cut can now cost a bidder its private results.** The hour for old seeds runs on in the dark. With 60 s for the hour and a cut of
+  70 s, a bidder that came 7 s after the restart was told that the keys were gone. Before the change it read its result. No seed that a window needs can go.
