@@ -34,6 +34,12 @@ The tails are alike, and the first sends nothing more in a healthy log. Counting
 bring the patiences closer, changed no figure. We did not try a lower cap on the doubling: it would hide such bugs, and stop the log on a
 network that really is that slow.
 
+## A tick that came too late
+The mend shifted the schedule of an older test, which then failed, and rightly. The news that the engine has left a view waits for a flush, like
+all that may carry our signature. A tick in that gap was meant for the old view, and made the engine give up on the new one's leader at once.
+With two slow leaders ahead, that cost the good one after them in 62 seeds of 300 by an independent count, and in 20 by ours, on later code. A tick now names its
+view, and the engine drops it if it has moved on: none of 300. On real threads a gap of microseconds remains, which can cost a view and nothing else.
+
 ## Wrong guesses
 - *That passing the two seeds meant a cure.* Any change shifts a schedule, so almost any change would have passed them.
 - *That the mend had broken the test of two mute leaders.* The cheater was meant to let its first vote out, and let out its first six frames.

@@ -227,7 +227,8 @@ impl Node {
                 if view > self.chain.tip().view + 1 && self.trail.len() < TRAIL_MAX {
                     self.trail.insert((view, certificate.clone()));
                 }
-                if self.pace.enter(view) {
+                self.pace.enter(view);
+                if view == self.pace.view() {
                     self.ticket = Some(certificate);
                 }
             }
@@ -340,7 +341,7 @@ impl Node {
         };
         loop {
             match self.pace.poll(outlook) {
-                Ok(()) => engine.tick(),
+                Ok(()) => engine.tick(view),
                 Err(due) => return due,
             }
             tracing::debug!(view, outlook.leader_is_suspect, "tick");

@@ -67,15 +67,13 @@ impl Pace {
         self.view
     }
 
-    /// Returns whether the view is a new one.
-    pub fn enter(&mut self, view: View) -> bool {
+    pub fn enter(&mut self, view: View) {
         if view <= self.view {
-            return false;
+            return;
         }
         self.misses += usize::from(self.waiting_since.is_some());
         (self.view, self.ticks, self.waiting_since) = (view, 0, None);
         self.quitters = self.quitters.split_off(&view);
-        true
     }
 
     pub fn has_missed(&self) -> bool {

@@ -22,7 +22,13 @@ use commonware_consensus::{
 use commonware_cryptography::{blake3, ed25519::PublicKey};
 use commonware_p2p::{BlockedSubscription, Blocker};
 use commonware_utils::{NZUsize, channel::ring};
-use std::time::Duration;
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
+    time::Duration,
+};
 use tokio::sync::{mpsc, oneshot};
 
 pub(crate) enum Call {
@@ -79,6 +85,8 @@ pub(super) struct Caller {
     pub rules: Rules,
     pub gate: Gate,
     pub calls: mpsc::UnboundedSender<Call>,
+    /// The latest view of a [`Call::Entered`], which may still be waiting at the gate.
+    pub view: Arc<AtomicU64>,
 }
 
 impl Caller {
@@ -97,6 +105,7 @@ impl Caller {
 
     fn passed(&self, certificate: Certificate) -> Feedback {
         let view = certificate.view().get() + 1;
+        self.view.fetch_max(view, SeqCst);
         self.gate.pass(Output::Call(Call::Entered { view, certificate: certificate.encode() }));
         Feedback::Ok
     }

@@ -35,7 +35,15 @@ use commonware_storage::journal::segmented::variable as journal;
 use commonware_utils::{NZDuration, NZU16, NZUsize};
 use gate::Gate;
 use rules::{Certificate, Payload};
-use std::{collections::BTreeSet, num::NonZeroUsize, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet,
+    num::NonZeroUsize,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
+    time::Duration,
+};
 use tokio::sync::mpsc;
 
 /// The unit of the engine's time. How long it really lasts is up to [`Pace`](crate::pace::Pace).
@@ -51,6 +59,7 @@ fn page_cache() -> CacheRef {
 pub(crate) struct Engine {
     rules: Rules,
     time: Arc<Dial>,
+    view: Arc<AtomicU64>,
     inlets: [wire::Inlet; 3],
     calls: mpsc::UnboundedReceiver<Call>,
     handle: Handle<()>,
@@ -71,7 +80,8 @@ impl Engine {
         let (caller, calls) = mpsc::unbounded_channel();
         let context = Context::new(&store.host());
         let (gate, keeping) = Gate::new(host.clone(), store, mesh.clone(), caller.clone());
-        let caller = Caller { rules: rules.clone(), gate: gate.clone(), calls: caller };
+        let view = Arc::<AtomicU64>::default();
+        let caller = Caller { rules: rules.clone(), gate: gate.clone(), calls: caller, view: view.clone() };
         let floor = certificate.and_then(|certificate| rules.decode(certificate));
         let config = simplex::Config {
             scheme: rules.signer(key),
@@ -107,6 +117,7 @@ impl Engine {
         Self {
             rules: rules.clone(),
             time,
+            view,
             inlets: [votes.0, certificates.0, resolver.0],
             calls,
             handle,
@@ -114,8 +125,16 @@ impl Engine {
         }
     }
 
-    pub fn tick(&self) {
-        self.time.advance(TICK);
+    /// The engine is in this view or a later one. Its call to say so may come a flush later.
+    pub fn view(&self) -> View {
+        self.view.load(SeqCst)
+    }
+
+    /// A tick that is meant for a view which the engine has left would time out the next one's leader.
+    pub fn tick(&self, meant_for: View) {
+        if self.view() <= meant_for {
+            self.time.advance(TICK);
+        }
     }
 
     pub fn hear(&self, from: OperatorId, channel: Channel, frame: Bytes) {

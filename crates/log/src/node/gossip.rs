@@ -205,8 +205,12 @@ impl Node {
         if self.pace.has_missed() && self.pool.len() > 0 {
             self.repeat_for_engine();
         }
-        if let Some(engine) = self.engine.as_ref().filter(|_| self.pace.tidy()) {
-            engine.tick();
+        if let Some(engine) = &self.engine {
+            // A full gate may have dropped the news, and then no tick would count.
+            self.pace.enter(engine.view());
+            if self.pace.tidy() {
+                engine.tick(self.pace.view());
+            }
         }
     }
 

@@ -79,6 +79,20 @@ fn an_idle_log_moves_past_slow_leaders_before_it_needs_them() {
     });
 }
 
+/// The news that a view is over waits for a flush, and meanwhile the node may tick to give up on that view.
+#[test]
+fn passing_over_slow_leaders_never_costs_the_good_one_after_them() {
+    simulate(100, async |cluster| {
+        let view = cluster.status(0).view;
+        for index in next_two_leaders(&cluster) {
+            let slow = Weather { delay: millis(500)..millis(501), ..Weather::CALM };
+            cluster.machine(index).set_weather(Some(slow));
+        }
+        cluster.world.sleep(millis(3000)).await;
+        assert!(ALL.iter().all(|&index| cluster.status(index).view == view + 2));
+    });
+}
+
 #[test]
 fn it_stays_live_when_network_and_disks_are_far_slower_than_configured() {
     simulate(2, async |cluster| {
@@ -141,6 +155,24 @@ fn no_vote_is_heard_before_it_is_on_the_disk() {
         cluster.world.sleep(millis(cluster.world.rng().random_range(2..15))).await;
         cluster.boot(victim, Start::Following);
         cluster.world.sleep(millis(3000)).await;
+        assert!(!cluster.status(victim).forgot_votes);
+    });
+}
+
+#[test]
+fn nor_is_a_vote_repeated_before_it_is_on_the_disk() {
+    simulate(100, async |cluster| {
+        let dead = [0, cluster.world.rng().random_range(1..SIZE)];
+        dead.iter().for_each(|&index| cluster.machine(index).crash());
+        let five = all_but(&dead);
+        let victim = five[cluster.world.rng().random_range(0..5)];
+        cluster.machine(victim).set_flush_time_max(millis(500));
+        cluster.world.set_weather(Weather { loss: 0.15, ..Weather::STORMY });
+        cluster.order(&five).await;
+        five.iter().for_each(|&index| cluster.submit(index, format!("entry {index}")));
+        cluster.world.sleep(millis(cluster.world.rng().random_range(100..1500))).await;
+        cluster.boot(victim, Start::Following);
+        cluster.world.sleep(millis(8000)).await;
         assert!(!cluster.status(victim).forgot_votes);
     });
 }
