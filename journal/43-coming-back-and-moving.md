@@ -28,3 +28,14 @@ rebuilding mark. It was not enough by itself: the simulator found a run in which
 A window's head follows from its shards' certificates and the head before, so only one can be signed. Publishing is one hop among
 the control nodes and one flush, not a second trip through the log: mostly 2 to 7 ms and at worst 16, from certificate to
 publication at the workers, over 16 small rounds with and without faults on a busy machine.
+
+## Counting the hour for old seeds
+Seeds that no window needs are kept an hour for bidders. Erasing late weakens secrecy a little. Erasing early loses private results for good.
+
+| the hour is counted | what was wrong |
+| --- | --- |
+| in memory | a node that restarted every hour never erased anything |
+| from a time on the disk | **a power cut of an hour erased the seeds as soon as it ended**, before any bidder could fetch its keys. An independent check found that |
+| as time run beside a quorum, saved each minute (kept) | a node that was away erases late, by as long as it was away |
+
+We also thought of having every node follow as soon as t + 1 peers have erased. Then two cheaters and one wrong clock could erase for everybody.

@@ -9,13 +9,16 @@ use crate::{
     placement::{Layout, Post},
 };
 use bulkhead_host::Host;
-use bulkhead_primitives::{Epoch, Time, codec};
+use bulkhead_primitives::{Epoch, codec};
 use bulkhead_protocol::{
     genesis::{Genesis, Unanimous},
     incarnation::Life,
 };
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 const PREFIX: &str = "vault-";
 
@@ -28,8 +31,8 @@ pub(crate) struct Contents {
     pub seeds: BTreeMap<Epoch, HeldSeeds>,
     /// The seeds of all earlier epochs are erased, and are never fetched again.
     pub kept_from: Epoch,
-    /// Since when no unpublished window has needed each of the epochs that are still kept.
-    pub unused_since: BTreeMap<Epoch, Time>,
+    /// How long this node has run beside a quorum since an unpublished window needed each of the epochs that are still kept.
+    pub unused_for: BTreeMap<Epoch, Duration>,
     /// The highest life that this disk has announced.
     pub life: Life,
     /// This disk is known to have been empty or old, and the log has not recorded a new life since.

@@ -23,13 +23,19 @@ use bulkhead_protocol::{
     ledger::{Deployment, Entry, Ledger},
 };
 use bulkhead_sharing::{Holders, Seed, Seeds};
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, mem, time::Duration};
+
+/// How often the age of unused seeds is saved before they go.
+const AGE_SAVES: u32 = 60;
 
 pub(super) struct Epochs {
     /// Complete, and checked against the log.
     pub held: BTreeMap<Epoch, Seeds>,
     /// When we first saw the log's epoch.
     began: Time,
+    /// When we last added to the ages of unused epochs, and how much we have added since we saved them.
+    aged: Time,
+    unsaved: Duration,
     /// The first epoch that each peer says it has not erased.
     peers_keep_from: BTreeMap<OperatorId, Epoch>,
     /// The epoch that has been called for.
@@ -48,8 +54,8 @@ struct Renewal {
 
 impl Epochs {
     pub fn new(now: Time) -> Self {
-        let (held, peers_keep_from, callers) = Default::default();
-        Self { held, began: now, peers_keep_from, called: None, callers, renewal: None }
+        let (held, unsaved, peers_keep_from, callers) = Default::default();
+        Self { held, began: now, aged: now, unsaved, peers_keep_from, called: None, callers, renewal: None }
     }
 
     pub fn awaited(&self) -> Option<Vec<OperatorId>> {
@@ -170,12 +176,12 @@ impl Node {
         if !self.rejoin.is_caught_up() {
             return Ok(());
         }
-        self.note_unused_epochs().await?;
+        self.age_unused_epochs().await?;
         let before = self.first_epoch_to_keep();
         if before > self.vault.contents.kept_from {
             self.vault.contents.kept_from = before;
             self.vault.contents.seeds.retain(|epoch, _| *epoch >= before);
-            self.vault.contents.unused_since.retain(|epoch, _| *epoch >= before);
+            self.vault.contents.unused_for.retain(|epoch, _| *epoch >= before);
             self.vault.save().await?;
             self.epochs.held.retain(|epoch, _| *epoch >= before);
             self.workers.feed_erasure(before);
@@ -184,15 +190,22 @@ impl Node {
         Ok(())
     }
 
-    /// On the disk, or a node that keeps restarting would never erase anything.
-    async fn note_unused_epochs(&mut self) -> Result<(), Error> {
+    /// Only time in which a quorum is up counts, since bidders cannot fetch their keys from fewer. It is saved
+    /// now and then, or a node that keeps restarting would never erase anything.
+    async fn age_unused_epochs(&mut self) -> Result<(), Error> {
         let (now, needed) = (self.seat.host.now(), self.oldest_needed_epoch());
-        let Contents { seeds, unused_since, .. } = &mut self.vault.contents;
-        let noted = unused_since.len();
+        let peers_up = self.standings.values().filter(|(heard, _)| now.since(*heard) <= self.seat.recently());
+        let has_quorum = 1 + peers_up.count() >= self.seat.committee.quorum();
+        let passed_max = if has_quorum { 2 * self.seat.pulse() } else { Duration::ZERO };
+        let epochs = &mut self.epochs;
+        let passed = now.since(mem::replace(&mut epochs.aged, now)).min(passed_max);
+        let Contents { seeds, unused_for, .. } = &mut self.vault.contents;
         for (&epoch, _) in seeds.range(..needed) {
-            unused_since.entry(epoch).or_insert(now);
+            unused_for.entry(epoch).and_modify(|age| *age += passed).or_default();
         }
-        if unused_since.len() > noted {
+        epochs.unsaved += if unused_for.is_empty() { Duration::ZERO } else { passed };
+        if epochs.unsaved > Duration::from_secs(self.seat.config.policy.old_seeds_s) / AGE_SAVES {
+            epochs.unsaved = Duration::ZERO;
             self.vault.save().await?;
         }
         Ok(())
@@ -200,16 +213,14 @@ impl Node {
 
     /// An epoch that no window needs goes when its time is up here, or at an honest peer.
     fn first_epoch_to_keep(&self) -> Epoch {
-        let (now, needed) = (self.seat.host.now(), self.oldest_needed_epoch());
         let keep_for = Duration::from_secs(self.seat.config.policy.old_seeds_s);
-        let mut unused = self.vault.contents.unused_since.iter();
-        let ours =
-            unused.rfind(|(_, since)| now.since(**since) >= keep_for).map_or(0, |(epoch, _)| epoch + 1);
+        let expired = self.vault.contents.unused_for.iter().rfind(|(_, age)| **age >= keep_for);
+        let ours = expired.map_or(0, |(epoch, _)| epoch + 1);
 
         let mut claims: Vec<Epoch> = self.epochs.peers_keep_from.values().copied().collect();
         claims.sort_unstable();
         let theirs = claims.into_iter().nth_back(self.seat.committee.witnesses() - 1).unwrap_or(0);
-        ours.max(theirs).min(needed)
+        ours.max(theirs).min(self.oldest_needed_epoch())
     }
 
     pub(super) fn hear_erasure(&mut self, from: OperatorId, before: Epoch) {

@@ -151,6 +151,31 @@ fn a_restart_does_not_put_off_the_erasure() {
     });
 }
 
+/// No bidder can fetch its keys meanwhile. Nor does a leap of the clocks give it any time.
+#[test]
+fn no_outage_brings_the_erasure_nearer() {
+    simulate(2, async |cluster| {
+        cluster.policy.old_seeds_s = 60;
+        cluster.start().await;
+        leave_two_epochs_behind(cluster).await;
+        cluster.pass(5).await;
+        ALL.into_iter().for_each(|operator| cluster.control(operator).pause());
+        cluster.pass(70).await;
+        ALL.into_iter().for_each(|operator| cluster.control(operator).resume());
+        cluster.pass(5).await;
+        ALL.into_iter().for_each(|operator| cluster.control(operator).set_skew_millis(70_000));
+        cluster.pass(5).await;
+        for fallen in [0..3, 3..7] {
+            fallen.for_each(|operator| cluster.control(operator).crash());
+            cluster.pass(70).await;
+        }
+        ALL.into_iter().for_each(|operator| cluster.boot(operator));
+        cluster.ready(&ALL).await;
+        cluster.pass(30).await;
+        assert!(ALL.into_iter().all(|operator| cluster.status(operator).seeds == [0, 1, 2]));
+    });
+}
+
 #[test]
 fn an_empty_disk_and_a_restarted_worker_both_learn_what_is_erased() {
     simulate(3, async |cluster| {
