@@ -48,3 +48,9 @@ the clock is right, and we did not want a clock deciding which bid stands.
 
 A caller may also give versions itself, as the workload player must. Then the same order again resends the same bytes, and
 a different one under the same version is equivocation, as the workload format intends.
+
+## A round that opens late
+A bidder asks for a round's listing until the round is open, and its pauses grew to 4 s. After three control nodes had restarted, a round opened with
+3 s of its window left, and its bidders all heard of that too late. Nothing saved was lost, but a whole round went without bids. An old test had met
+this in 3 seeds of 24 all along, and we saw it only when a change moved it onto the seed that is kept. The pause now stops at 1 s. A gateway could
+hold the question and answer at once, but it would then answer every bidder just as clearing begins. We did not build that.

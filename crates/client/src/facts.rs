@@ -8,11 +8,13 @@ use bulkhead_host::Host;
 use bulkhead_primitives::{AuctionId, Committee, Epoch, codec};
 use bulkhead_protocol::bidder::{Calendar, Interest, Reply, Request, Welcome};
 use bulkhead_sharing::{HeldPadKeys, PadKeys};
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc, time::Duration};
 
 /// How long a quorum may deny a thing before the user is told. Honest operators that are behind in the log
 /// deny what is true, so this is advice and never a verdict: asking again is always safe.
 const PATIENCE: Duration = Duration::from_secs(3);
+/// A round that opens late, after a stall, may have little of its window left.
+const LISTING_PAUSES: RangeInclusive<Duration> = Duration::from_millis(250)..=Duration::from_secs(1);
 
 /// Some of a round's auctions, with their parameters.
 pub type Listing = BTreeMap<AuctionId, Arc<[u64]>>;
@@ -75,7 +77,8 @@ impl Client {
         let question = (round, which.clone());
         let is_answer = move |reply: &Reply| matches!(reply, Reply::Auctions { round, which, .. } if (*round, which) == (question.0, &question.1));
         let request = Request::Auctions { round, which: which.clone() };
-        let (epoch, listing) = self.0.board.ask_all(&request, is_answer).until(judge).await;
+        let (epoch, listing) =
+            self.0.board.ask_all(&request, is_answer).pausing(LISTING_PAUSES).until(judge).await;
         let mut known = self.0.listings.lock();
         known.entry(round).or_insert((epoch, Listing::new())).1.extend(listing.clone());
         listing

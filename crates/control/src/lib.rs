@@ -125,11 +125,6 @@ impl Seat {
         self.committee.peers(self.me)
     }
 
-    /// A peer that was heard so long ago counts as up.
-    fn recently(&self) -> Duration {
-        4 * self.pulse()
-    }
-
     fn pulse(&self) -> Duration {
         Duration::from_millis(self.config.policy.pulse_ms)
     }

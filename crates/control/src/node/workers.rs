@@ -355,7 +355,7 @@ impl Node {
         let health: Vec<_> =
             health.into_iter().map(|(address, health)| (address.to_owned(), health)).collect();
         let workers: Vec<_> = health.iter().map(|(address, health)| (&**address, *health)).collect();
-        let (recent, quorum) = (self.seat.recently(), self.seat.committee.quorum());
+        let (recent, quorum) = (4 * self.seat.pulse(), self.seat.committee.quorum());
         let may_move = |post: Post| {
             let standings = self.standings.values().filter(|(heard, _)| now.since(*heard) <= recent);
             let says = standings.filter_map(|(_, standings)| {

@@ -57,6 +57,18 @@ fn workers_outlive_their_control_nodes() {
     assert!(findings.count("feed-restart") >= 4);
 }
 
+/// Three control nodes restart, which stops the log for a grace period. The third round opens only then.
+#[test]
+fn bidders_soon_learn_of_a_round_that_opens_late() {
+    for seed in 0..12 {
+        let findings = Trial::default().run(seed, async |site| {
+            site.at(0, -50).await;
+            (0..3).for_each(|operator| site.start_control(operator));
+        });
+        assert_eq!(findings.saved, 1.0, "seed {seed}");
+    }
+}
+
 #[test]
 fn an_empty_disk_gets_every_record_back_and_is_then_relied_on() {
     let findings = Trial { rounds: 8, ..Trial::default() }.run(5, async |site| {
