@@ -36,6 +36,7 @@ Seeds that no window needs are kept an hour for bidders. Erasing late weakens se
 | --- | --- |
 | in memory | a node that restarted every hour never erased anything |
 | from a time on the disk | **a power cut of an hour erased the seeds as soon as it ended**, before any bidder could fetch its keys. An independent check found that |
-| as time run beside a quorum, saved each minute (kept) | a node that was away erases late, by as long as it was away |
+| as time run beside a quorum of control nodes | the same loss if only workers were down, for it is they who hand out keys. The next check found that |
+| as time in which a quorum has workers, saved each minute (kept) | a node that was away erases late, by as long as it was away |
 
 We also thought of having every node follow as soon as t + 1 peers have erased. Then two cheaters and one wrong clock could erase for everybody.

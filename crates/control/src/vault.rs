@@ -31,7 +31,7 @@ pub(crate) struct Contents {
     pub seeds: BTreeMap<Epoch, HeldSeeds>,
     /// The seeds of all earlier epochs are erased, and are never fetched again.
     pub kept_from: Epoch,
-    /// How long this node has run beside a quorum since an unpublished window needed each of the epochs that are still kept.
+    /// How long bidders have had to fetch their keys since a window last needed each of the epochs that are kept.
     pub unused_for: BTreeMap<Epoch, Duration>,
     /// The highest life that this disk has announced.
     pub life: Life,

@@ -27,6 +27,8 @@ use std::{collections::BTreeMap, mem, time::Duration};
 
 /// How often the age of unused seeds is saved before they go.
 const AGE_SAVES: u32 = 60;
+/// Not counted in our own pulses, since a peer's may be slower.
+const PEER_SILENCE_MAX: Duration = Duration::from_secs(5);
 
 pub(super) struct Epochs {
     /// Complete, and checked against the log.
@@ -190,25 +192,33 @@ impl Node {
         Ok(())
     }
 
-    /// Only time in which a quorum is up counts, since bidders cannot fetch their keys from fewer. It is saved
-    /// now and then, or a node that keeps restarting would never erase anything.
+    /// Only time in which bidders could fetch their keys counts. It is saved now and then, or a node that keeps
+    /// restarting would never erase anything.
     async fn age_unused_epochs(&mut self) -> Result<(), Error> {
         let (now, needed) = (self.seat.host.now(), self.oldest_needed_epoch());
-        let peers_up = self.standings.values().filter(|(heard, _)| now.since(*heard) <= self.seat.recently());
-        let has_quorum = 1 + peers_up.count() >= self.seat.committee.quorum();
-        let passed_max = if has_quorum { 2 * self.seat.pulse() } else { Duration::ZERO };
-        let epochs = &mut self.epochs;
-        let passed = now.since(mem::replace(&mut epochs.aged, now)).min(passed_max);
+        let passed = now.since(mem::replace(&mut self.epochs.aged, now)).min(2 * self.seat.pulse());
+        if self.vault.contents.seeds.range(..needed).next().is_none() || !self.a_quorum_has_workers(now) {
+            return Ok(());
+        }
         let Contents { seeds, unused_for, .. } = &mut self.vault.contents;
         for (&epoch, _) in seeds.range(..needed) {
             unused_for.entry(epoch).and_modify(|age| *age += passed).or_default();
         }
-        epochs.unsaved += if unused_for.is_empty() { Duration::ZERO } else { passed };
-        if epochs.unsaved > Duration::from_secs(self.seat.config.policy.old_seeds_s) / AGE_SAVES {
-            epochs.unsaved = Duration::ZERO;
+        self.epochs.unsaved += passed;
+        if self.epochs.unsaved > Duration::from_secs(self.seat.config.policy.old_seeds_s) / AGE_SAVES {
+            self.epochs.unsaved = Duration::ZERO;
             self.vault.save().await?;
         }
         Ok(())
+    }
+
+    /// Where nothing is deployed, no worker is missed.
+    fn a_quorum_has_workers(&self, now: Time) -> bool {
+        let ours = self.own_standings();
+        let recent = self.standings.values().filter(|(heard, _)| now.since(*heard) <= PEER_SILENCE_MAX);
+        let all = recent.map(|(_, theirs)| theirs).chain([&ours]);
+        let with_worker = all.filter(|its| its.is_empty() || its.iter().any(|it| it.serving.contains(&true)));
+        with_worker.count() >= self.seat.committee.quorum()
     }
 
     /// An epoch that no window needs goes when its time is up here, or at an honest peer.

@@ -185,11 +185,15 @@ impl Node {
     }
 
     fn standing(&self) -> Message {
+        Message::Standing(self.own_standings())
+    }
+
+    fn own_standings(&self) -> Vec<Standing> {
         let standing = |deployment| {
             let (routes, serving) = self.routes(deployment);
             Standing { unpublished: self.unpublished(deployment), routes, serving }
         };
-        Message::Standing(self.ledger.deployments().iter().map(standing).collect())
+        self.ledger.deployments().iter().map(standing).collect()
     }
 
     fn hear_standing(&mut self, from: OperatorId, standings: Vec<Standing>) {

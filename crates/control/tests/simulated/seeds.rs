@@ -6,7 +6,7 @@ use bulkhead_control::message::{Greeting, LIMITS, Message};
 use bulkhead_primitives::{Epoch, OperatorId, codec};
 use bulkhead_protocol::{admin::Request, fixtures::operator_key};
 use bulkhead_sharing::{Holders, Seed};
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 /// All 21, having checked that their holders agree.
 fn seeds(cluster: &Cluster, epoch: Epoch) -> BTreeMap<Holders, Seed> {
@@ -173,6 +173,41 @@ fn no_outage_brings_the_erasure_nearer() {
         cluster.ready(&ALL).await;
         cluster.pass(30).await;
         assert!(ALL.into_iter().all(|operator| cluster.status(operator).seeds == [0, 1, 2]));
+    });
+}
+
+#[test]
+fn nor_does_an_outage_of_workers_alone() {
+    simulate(2, async |cluster| {
+        cluster.policy.old_seeds_s = 60;
+        cluster.start().await;
+        leave_two_epochs_behind(cluster).await;
+        (0..3).for_each(|operator| cluster.worker(operator, 0).crash());
+        cluster.pass(70).await;
+        cluster.boot_worker(0, 0);
+        cluster.pass(45).await;
+        assert!(ALL.into_iter().all(|operator| cluster.status(operator).seeds == [0, 1, 2]));
+        cluster.pass(25).await;
+        assert!(ALL.into_iter().all(|operator| cluster.status(operator).seeds == [2]));
+    });
+}
+
+#[test]
+fn seeds_age_although_the_peers_pulses_are_slower() {
+    simulate(1, async |cluster| {
+        (cluster.policy.old_seeds_s, cluster.policy.pulse_ms) = (60, 1000);
+        cluster.start().await;
+        for operator in 1..7 {
+            cluster.world.sleep(Duration::from_millis(166)).await;
+            cluster.boot(operator);
+        }
+        cluster.pass(20).await;
+        cluster.policy.pulse_ms = 50;
+        cluster.boot(0);
+        cluster.ready(&ALL).await;
+        leave_two_epochs_behind(cluster).await;
+        cluster.pass(65).await;
+        assert_eq!(cluster.status(0).seeds, [2]);
     });
 }
 
