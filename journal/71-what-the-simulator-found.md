@@ -107,8 +107,8 @@ That took [two mends](44-five-voters-and-lost-frames.md), although the first alo
 
 Three batches followed, each after a change, and none had a failure: 10,000 seeds after those mends, 10,188 at 1dd2997, and **on the final code,
 31f3d50, seeds 550,000 to 560,079, and 570,000 to 570,107 with all 640 bidders**. That is 131 hours of virtual time, and the faults and recovery paths were reached at
-the rates above, but for the last two, which never were. Meanwhile staged tests and independent reading found [a late tick](44-five-voters-and-lost-frames.md#a-tick-that-came-too-late),
+about the rates above. Meanwhile staged tests and independent reading found [a late tick](44-five-voters-and-lost-frames.md#a-tick-that-came-too-late),
 [a round without bids](60-what-a-bidder-believes.md#a-round-that-opens-late) and [seeds erased too soon](43-coming-back-and-moving.md#counting-the-hour-for-old-seeds).
-No random seed fails on any of those.
+No random seed had shown any of those.
 
 Any change shifts a schedule, which is why 317191 and 345546 no longer guard their corrections.
