@@ -166,3 +166,16 @@ It found two things, which were open at that commit.
   It looks as if a tick that is meant for one view reaches the engine in the next.
 - **A long power cut can now cost a bidder its private results.** The hour for old seeds runs on in the dark. With 60 s for the hour and a cut of
   70 s, a bidder that came 7 s after the restart was told that the keys were gone. Before the change it read its result. No seed that a window needs can go.
+
+## On the final code
+
+Both of those have been mended since. An independent check repeated the runs, once each, on **31f3d50**. Nothing failed. All 28 schedules kept all
+16 rules and passed the audit: 1,694,086 sheets agreed, 252,673 late, and 4,007,553 results, in 19 minutes. The most sheets were late under
+`wiped-in-clearing` (37.0%), `all-killed-early` (34.2%), `paused-over-the-close` (26.8%) and `workers-in-clearing` (16.6%). More than two fail in
+the second. In the others, all were due in the last second.
+
+The soak passed: 200 rounds, 37 faults, 843,048 bids, and 1,333 of 70,127 sheets late. Memory grew 1.08 and 1.04 times, where 1.15 is allowed.
+The disks had 20.9 MiB for a record of 18.8.
+
+Not every rule bites in every run. `timely` does not apply to the seven schedules in which more than two fail, and `never_guessed` applies only to
+the five with an outage. No run lasts until seeds are erased, so these runs say nothing of the hour for old seeds.
