@@ -167,9 +167,15 @@ It found two things, which were open at that commit.
 - **A long power cut can now cost a bidder its private results.** The hour for old seeds runs on in the dark. With 60 s for the hour and a cut of
   70 s, a bidder that came 7 s after the restart was told that the keys were gone. Before the change it read its result. No seed that a window needs can go.
 
+Both were mended, and the probe of repeated votes is now a test. Two more checks read the mends and staged outages. The first, of 1dd2997, found that
+seeds still aged while only workers were down, and never at a node whose pulse was much quicker than its peers'. Both are mended. The second, of 31f3d50,
+found that they age while the listed gateways are down and other workers serve, or after a clock has stepped back. Both take three faulty operators or more, and
+stay [limits](../docs/limits.md#trust). It also judged a new test whose pulses we had changed after it failed: the stand-in worker was at fault, and the test
+fails without its mend.
+
 ## On the final code
 
-Both of those have been mended since. An independent check repeated the runs, once each, on **31f3d50**. Nothing failed. All 28 schedules kept all
+An independent check repeated the runs, once each, on **31f3d50**. Nothing failed. All 28 schedules kept all
 16 rules and passed the audit: 1,694,086 sheets agreed, 252,673 late, and 4,007,553 results, in 19 minutes. The most sheets were late under
 `wiped-in-clearing` (37.0%), `all-killed-early` (34.2%), `paused-over-the-close` (26.8%) and `workers-in-clearing` (16.6%). More than two fail in
 the second. In the others, all were due in the last second.
