@@ -185,3 +185,5 @@ The disks had 20.9 MiB for a record of 18.8.
 
 Not every rule bites in every run. `timely` does not apply to the seven schedules in which more than two fail, and `never_guessed` applies only to
 the five with an outage. No run lasts until seeds are erased, so these runs say nothing of the hour for old seeds.
+
+All 28 planted bugs of `checks/bugs.py` were planted again on this code, and each was caught.
