@@ -38,7 +38,7 @@ Provenance. A book cannot say whose receipts its sheets had, so peers can only c
 fill at most 7 quotas. If a party signs more than 7 quotas of sheets for one shard, *and* a cheating operator
 spreads them, *and* an honest operator recovers its disk during that window, then that party's own saved
 sheet can be crowded out of the recovered book. Nobody else's can, and nothing is released before the set is
-fixed, so the party gains no more than by withdrawing. The threat model states this.
+fixed, so the party gains no more than by withdrawing. That was [mended later](114-no-quota-loses-a-saved-sheet.md).
 
 ## Wrong guesses
 

@@ -10,7 +10,8 @@
 use crate::{
     BookName, Commit, Intake, Message, RETRY_TICKS,
     messages::Record,
-    store::{Allowance, Places, Store, Usage},
+    quota::{Allowance, Usage},
+    store::{Places, Store},
 };
 use bulkhead_primitives::OperatorId;
 use bulkhead_protocol::{
@@ -126,11 +127,11 @@ impl Copy {
         self.fetch_retry = Retry::default();
     }
 
-    /// Moves past the sheets that have arrived. A book is never held beyond a repeat, or an overrun of a quota.
-    fn catch_up(&mut self, store: &Store, ledger: &Ledger) {
+    /// Moves past the sheets that have arrived. A book is never held beyond a repeat, or beyond the allowance.
+    fn catch_up(&mut self, store: &Store, allowance: Allowance, ledger: &Ledger) {
         while let Some(place) = self.ids.get(self.places.len()).and_then(|id| store.place(id)) {
-            let fits = !self.members.contains(place)
-                && self.usage.has_room(store.at(place), Allowance::Book, ledger);
+            let fits =
+                !self.members.contains(place) && self.usage.has_room(store.at(place), allowance, ledger);
             if !self.logged && !fits {
                 return;
             }
@@ -361,13 +362,14 @@ impl Intake {
             .filter_map(|sheet| peer.asked_for.remove(&sheet.id()).map(|is_sealed| (sheet, is_sealed)))
             .filter(|(sheet, _)| self.store.place(&sheet.id()).is_none())
             .unzip();
+        let allowance = Allowance::for_fetches(self.stalled_ticks);
         let sheets_before = self.store.sheets().len();
         for (verdict, is_sealed) in InspectedSheet::verify_all(wanted, random).into_iter().zip(sealed) {
             let peer = self.copies.peers.entry(from).or_default();
             match verdict {
                 Err(_) => peer.has_forged = true,
                 Ok(sheet) if is_sealed => drop(self.keep(sheet)),
-                Ok(sheet) if peer.fetched.has_room(&sheet, Allowance::Fetches, ledger) => {
+                Ok(sheet) if peer.fetched.has_room(&sheet, allowance, ledger) => {
                     peer.fetched.add(&sheet);
                     self.keep(sheet);
                 }
@@ -389,7 +391,7 @@ impl Intake {
         let Copies { books, searches, peers } = &mut self.copies;
         let mut requests = Vec::new();
         for (&book, copy) in books {
-            copy.catch_up(&self.store, ledger);
+            copy.catch_up(&self.store, Allowance::for_book(self.stalled_ticks), ledger);
             let limit = copy.claimed.min(copy.places.len() + MAX_LEAD_IDS);
             if copy.ids.len() < limit && copy.page_retry.is_due(self.ticks) {
                 requests.push((book.author, Message::WantPage { book, start: copy.ids.len() as u32 }));

@@ -20,6 +20,7 @@
 
 mod copies;
 mod messages;
+mod quota;
 mod receipts;
 mod recovery;
 mod sealing;
@@ -105,6 +106,8 @@ pub struct Intake {
     next_commit: Commit,
     effects: Vec<Effect>,
     ticks: u64,
+    /// How many of those the window has stood still for. See `quota.rs`.
+    stalled_ticks: u64,
 }
 
 impl Intake {
@@ -126,6 +129,7 @@ impl Intake {
             next_commit: Commit::default(),
             effects: Vec::new(),
             ticks: 0,
+            stalled_ticks: 0,
         };
         for record in journal {
             intake.replay(codec::decode(record)?, ledger).ok_or(codec::Malformed)?;
@@ -194,6 +198,9 @@ impl Intake {
 
     pub fn tick(&mut self, ledger: &Ledger) {
         self.ticks += 1;
+        if self.is_stalled(ledger) {
+            self.stalled_ticks += 1;
+        }
         self.announce_book(ledger);
         self.copies.tick(&mut self.next_commit);
         if self.ticks.is_multiple_of(RETRY_TICKS) {

@@ -3,7 +3,7 @@
 //! Before the close, a receipt says that a sheet is in our book and on our disk. From the close on we say
 //! nothing until the log has fixed the set, and then give a receipt or a refusal that is final.
 
-use crate::{Effect, Intake, store::Allowance};
+use crate::{Effect, Intake, quota::Allowance};
 use bulkhead_primitives::Party;
 use bulkhead_protocol::{
     bidder::Reply,
@@ -93,7 +93,7 @@ impl Intake {
             Some(Refusal::Malformed)
         } else if admission.is_none_or(|admission| admission.until_round.is_some()) {
             Some(Refusal::NoMoreReceipts)
-        } else if !self.book.usage.has_room(sheet, Allowance::Receipts, ledger) {
+        } else if !self.book.usage.has_room(sheet, Allowance::RECEIPTS, ledger) {
             Some(Refusal::OverQuota)
         } else {
             None

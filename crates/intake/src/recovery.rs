@@ -5,13 +5,19 @@
 //! show our new life, or ours would not have counted. So it signed before it reported to us, and the sheet is
 //! in the part of its book that we now add to ours.
 //!
+//! Nothing in those books is left out for being over a quota, unless it is known not to be saved. That is known
+//! once all six peers have reported: two of the four are honest, so a saved sheet is in two books at least.
+//!
 //! We also take the books of the seals in the log, since we may have been among their holders.
 
-use crate::{BookName, Effect, Intake, Message, Report, TICK, store::Allowance};
+use crate::{BookName, Effect, Intake, Message, Report, TICK, quota::Allowance};
 use bulkhead_primitives::OperatorId;
 use bulkhead_protocol::{incarnation::Life, ledger::Ledger};
 use bytes::Bytes;
 use std::{collections::BTreeMap, time::Duration};
+
+/// If a party is over its quota, we wait this long for the last peer, whose report lets us drop sheets.
+const LAST_PEER_TICKS: u64 = 10;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Start {
@@ -32,6 +38,10 @@ pub(crate) struct Recovery {
 impl Recovery {
     pub fn after(start: Start) -> Option<Self> {
         (start != Start::Fresh).then(|| Self { start, reports: BTreeMap::new() })
+    }
+
+    pub fn peers_heard(&self) -> usize {
+        self.reports.len()
     }
 }
 
@@ -102,29 +112,68 @@ impl Intake {
             return;
         }
         let Some(path) = self.grounds_to_go_on(recovery, ledger) else { return };
+        let reported = self.reported_books(recovery);
+        let whole_books = reported.iter().filter(|(report, _)| !report.rebuilding).count();
+        let has_heard_everyone = whole_books + 1 == ledger.roster().committee().size();
+        let mut books_with = vec![0u8; self.store.sheets().len()];
+        for &place in reported.iter().flat_map(|(_, places)| *places) {
+            books_with[place as usize] = books_with[place as usize].saturating_add(1);
+        }
+        let may_wait = self.ticks < LAST_PEER_TICKS && !has_heard_everyone && !self.is_fixed(ledger);
+        if may_wait && self.would_overrun_a_quota(&books_with, ledger) {
+            return;
+        }
         tracing::info!(path, shard = %self.seat.shard, "recovered a shard's intake");
 
+        let books_if_saved = if has_heard_everyone { 2 } else { 1 };
         for &place in self.copies.all().flat_map(|copy| &copy.places) {
             let sheet = self.store.at(place);
-            if !self.book.members.contains(place) && self.book.usage.has_room(sheet, Allowance::Book, ledger)
-            {
+            // No quota may keep out a sheet that has five receipts.
+            let may_be_saved = books_with[place as usize] >= books_if_saved;
+            let is_wanted = may_be_saved || self.book.usage.has_room(sheet, Allowance::RECEIPTS, ledger);
+            if is_wanted && !self.book.members.contains(place) {
                 self.book.push(place, sheet);
             }
         }
+        self.stalled_ticks = 0;
         self.copies.journal(&mut self.next_commit);
         self.next_commit.effects.push(Effect::Recovered);
         self.recovery = None;
     }
 
+    /// The reports whose books we have copied in full, each with the sheets that it covers.
+    fn reported_books<'a>(&'a self, recovery: &'a Recovery) -> Vec<(&'a Report, &'a [u32])> {
+        let mut books = Vec::new();
+        for (&author, report) in &recovery.reports {
+            if let Some(copy) = self.copies.get(BookName { author, life: report.my_life })
+                && copy.holds(report.my_sheets)
+            {
+                books.push((report, &copy.places[..report.my_sheets as usize]));
+            }
+        }
+        books
+    }
+
+    /// Whether some party would be over its quota if we took every sheet that is in any reported book.
+    fn would_overrun_a_quota(&self, books_with: &[u8], ledger: &Ledger) -> bool {
+        let mut usage = self.book.usage.clone();
+        for (place, sheet) in (0..).zip(self.store.sheets()) {
+            if books_with[place as usize] == 0 || self.book.members.contains(place) {
+                continue;
+            }
+            if !usage.has_room(sheet, Allowance::RECEIPTS, ledger) {
+                return true;
+            }
+            usage.add(sheet);
+        }
+        false
+    }
+
     /// Why we have heard enough, if we have.
     fn grounds_to_go_on(&self, recovery: &Recovery, ledger: &Ledger) -> Option<&'static str> {
         let committee = ledger.roster().committee();
-        let is_copied = |(author, report): &(&OperatorId, &Report)| {
-            let copy = self.copies.get(BookName { author: **author, life: report.my_life });
-            copy.is_some_and(|copy| copy.holds(report.my_sheets))
-        };
-        let copied = || recovery.reports.iter().filter(is_copied).map(|(_, report)| report);
-        let whole = copied().filter(|report| !report.rebuilding).count();
+        let copied = self.reported_books(recovery);
+        let whole = copied.iter().filter(|(report, _)| !report.rebuilding).count();
 
         let waited = TICK.saturating_mul(self.ticks.try_into().unwrap_or(u32::MAX));
         let is_grace_over =
@@ -137,7 +186,7 @@ impl Intake {
             Some("intake-from-seals")
         } else if whole >= committee.quorum() {
             Some("intake-from-quorum")
-        } else if copied().count() + 1 == committee.size() {
+        } else if copied.len() + 1 == committee.size() {
             // Everybody has told us all that they have, so waiting could bring nothing more.
             Some("intake-from-everyone")
         } else if is_grace_over && !is_disk_old && whole + 1 >= committee.quorum() {

@@ -37,6 +37,13 @@ pub(crate) struct Sealing {
     handed_over: bool,
 }
 
+impl Sealing {
+    /// How many peers have said that they have closed.
+    pub fn peers_heard(&self) -> usize {
+        self.claims.len()
+    }
+}
+
 /// A peer's request that we hold its book.
 struct Claim {
     seal: Seal,

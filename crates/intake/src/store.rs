@@ -1,10 +1,7 @@
 //! The sheets that an operator holds, and the list of those that it answers for.
 
-use bulkhead_primitives::Party;
-use bulkhead_protocol::{
-    ledger::Ledger,
-    sheet::{CheckedSheet, SheetId},
-};
+use crate::quota::Usage;
+use bulkhead_protocol::sheet::{CheckedSheet, SheetId};
 use std::collections::HashMap;
 
 #[derive(Default)]
@@ -73,34 +70,5 @@ impl Book {
         self.places.push(place);
         self.members.insert(place);
         self.usage.add(sheet);
-    }
-}
-
-/// How many of its quotas one party's sheets may fill.
-#[derive(Clone, Copy)]
-pub(crate) enum Allowance {
-    /// An operator gives receipts up to the quota itself.
-    Receipts = 1,
-    /// A book that has recovered other books may hold what every operator gave receipts for.
-    Book = 7,
-    /// What one peer can make us fetch, however often it restarts.
-    Fetches = 28,
-}
-
-/// The weight of each party's sheets.
-#[derive(Default)]
-pub(crate) struct Usage(HashMap<Party, u64>);
-
-impl Usage {
-    pub fn has_room(&self, sheet: &CheckedSheet, allowance: Allowance, ledger: &Ledger) -> bool {
-        let header = &sheet.header;
-        let admission =
-            ledger.deployment(header.shard.window.deployment).and_then(|it| it.admission(header.party));
-        let limit_bytes = admission.map_or(0, |it| it.quota_bytes.saturating_mul(allowance as u64));
-        self.0.get(&header.party).unwrap_or(&0) + sheet.weight_bytes() <= limit_bytes
-    }
-
-    pub fn add(&mut self, sheet: &CheckedSheet) {
-        *self.0.entry(sheet.header.party).or_default() += sheet.weight_bytes();
     }
 }

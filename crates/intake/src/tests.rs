@@ -484,3 +484,5 @@ fn holders_still_have_a_book_after_a_power_cut_that_its_author_does_not_survive(
     (1..7).for_each(|operator| bench.restart(operator, usize::MAX, Start::Restarted { grace: Some(TICK) }));
     assert_eq!(bench.agreed(), [bench.id(&sheet)].into());
 }
+
+mod over_quota;

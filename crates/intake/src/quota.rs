@@ -1,0 +1,69 @@
+//! How much of one party's sheets an operator takes.
+//!
+//! An operator gives receipts up to a party's quota. But a book may be longer than that, since an operator that
+//! recovers adds its peers' books to its own, and cannot tell which of their sheets were saved. So a limit
+//! never drops a sheet from a book. It only says how far we follow a peer's, and a book that we have not
+//! followed to its end counts for nothing: we do not hold it, and do not recover from it.
+//!
+//! If the window cannot go on without such a book, the limit grows until the book fits. So a flood may cost
+//! time and memory, and never a saved sheet.
+
+use crate::Intake;
+use bulkhead_primitives::Party;
+use bulkhead_protocol::{ledger::Ledger, sheet::CheckedSheet};
+use std::collections::HashMap;
+
+/// At first, a book may hold all that every operator could have given receipts for.
+const BOOK_QUOTAS: u64 = 7;
+/// The limit grows by that much again for each such stretch in which the window stands still.
+const STALL_TICKS: u64 = 50;
+
+/// How many of its quotas one party's sheets may fill.
+#[derive(Clone, Copy)]
+pub(crate) struct Allowance(u64);
+
+impl Allowance {
+    /// An operator gives receipts up to the quota itself.
+    pub const RECEIPTS: Self = Self(1);
+
+    /// How far we follow a peer's book.
+    pub fn for_book(stalled_ticks: u64) -> Self {
+        Self(BOOK_QUOTAS * (1 + stalled_ticks / STALL_TICKS))
+    }
+
+    /// What one peer can make us fetch, however often it restarts.
+    pub fn for_fetches(stalled_ticks: u64) -> Self {
+        Self(2 * Self::for_book(stalled_ticks).0)
+    }
+}
+
+/// The memory that each party's sheets take.
+#[derive(Default, Clone)]
+pub(crate) struct Usage(HashMap<Party, u64>);
+
+impl Usage {
+    pub fn has_room(&self, sheet: &CheckedSheet, allowance: Allowance, ledger: &Ledger) -> bool {
+        let header = &sheet.header;
+        let admission =
+            ledger.deployment(header.shard.window.deployment).and_then(|it| it.admission(header.party));
+        let limit_bytes = admission.map_or(0, |it| it.quota_bytes.saturating_mul(allowance.0));
+        self.0.get(&header.party).unwrap_or(&0) + sheet.weight_bytes() <= limit_bytes
+    }
+
+    pub fn add(&mut self, sheet: &CheckedSheet) {
+        *self.0.entry(sheet.header.party).or_default() += sheet.weight_bytes();
+    }
+}
+
+impl Intake {
+    /// Whether enough peers are talking for the window to go on, and it does not. An outage is no stall, so it
+    /// gives a cheater no more room.
+    pub(crate) fn is_stalled(&self, ledger: &Ledger) -> bool {
+        let peers_heard = match &self.recovery {
+            Some(recovery) => recovery.peers_heard(),
+            None if self.sealing.closed => self.sealing.peers_heard(),
+            None => return false,
+        };
+        peers_heard + 1 >= ledger.roster().committee().quorum() && !self.is_fixed(ledger)
+    }
+}
