@@ -38,11 +38,6 @@ impl Label {
         other.readers.implies(&self.readers) && self.corrupters.implies(&other.corrupters)
     }
 
-    /// Whether something that these coalitions can read and corrupt may hold a value labelled `demand`.
-    pub fn covers(&self, demand: &Self) -> bool {
-        self.readers.implies(&demand.readers) && self.corrupters.implies(&demand.corrupters)
-    }
-
     /// The label of something computed from both. If that is too long to keep, a stricter one.
     fn join(&self, other: &Self) -> Self {
         let (readers, corrupters) = (self.readers.and(&other.readers), self.corrupters.or(&other.corrupters));

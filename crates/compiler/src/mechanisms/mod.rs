@@ -1,7 +1,7 @@
 //! The five ways of holding a value, each described by one [`Scheme`].
 //!
-//! A mechanism may hold a value if its authority [covers](Label::covers) the value's label. Selection takes the
-//! cheapest that may, and knows nothing else of any of them.
+//! A mechanism may hold a value if the value's label admits all who could read or alter it there.
+//! Selection takes the cheapest that may, and knows nothing else of any of them.
 
 mod commitment;
 mod local;
@@ -12,6 +12,7 @@ mod signed;
 use crate::{
     Network,
     labels::{Label, formula::Formula},
+    selection::Check,
 };
 use bulkhead_language::ir::{Program, Statement, Var};
 use bulkhead_primitives::Committee;
@@ -87,7 +88,10 @@ impl Mechanism {
     }
 
     pub(crate) fn may_hold(self, demand: &Label, committee: Committee, party: &Formula) -> bool {
-        self.scheme().authority(committee, party).covers(demand)
+        let authority = self.scheme().authority(committee, party);
+        let keeps_secret = Check::Secrecy(self).passes(authority.readers.implies(&demand.readers));
+        let keeps_trust = Check::Trust(self).passes(authority.corrupters.implies(&demand.corrupters));
+        Check::Authority.passes(keeps_secret && keeps_trust)
     }
 }
 

@@ -4,7 +4,7 @@
 //! for them, so it may pick only values whose label lets their giver corrupt them. Whatever follows an `endorse`
 //! therefore stays with the committee.
 
-use super::{Draft, End, cut::Cut, sizes::Sizes, survey::Survey};
+use super::{Check, Draft, End, cut::Cut, sizes::Sizes, survey::Survey};
 use crate::{
     Mechanism,
     choreography::Demand,
@@ -77,7 +77,8 @@ impl Survey {
                 None => labels.party(senders, None),
             };
             let inherited = piece.reads.iter().filter_map(|read| hardening.get(read));
-            let inherited = inherited.max_by_key(|clause| clause.despite).cloned();
+            let strongest = inherited.max_by_key(|clause| clause.despite).cloned();
+            let inherited = if Check::InheritedDespite.is_made() { strongest } else { None };
             let blocked = piece.reads.iter().find_map(|read| stuck.get(read)).copied();
             for &var in piece.results.iter().filter(|&&var| !self.is_header(var)) {
                 let clause = labels.hardening(var).or(inherited.as_ref()).cloned();
@@ -109,7 +110,8 @@ impl Survey {
         let offers = Mechanism::ALL.into_iter().filter_map(|mechanism| {
             let allowed = draft.may_hold(Mechanism::Local, &demand)
                 && draft.may_hold(mechanism, &demand)
-                && (!mechanism.scheme().always_opens() || self.released.contains(&var));
+                && (!mechanism.scheme().always_opens()
+                    || Check::Released.passes(self.released.contains(&var)));
             Some((mechanism.scheme().enter(bits).filter(|_| allowed)?, mechanism))
         });
         let (cost, mechanism) = offers.min()?;

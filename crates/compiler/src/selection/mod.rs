@@ -7,12 +7,15 @@
 //! Labels say which cuts are allowed and costs say which is best. Nothing here is trusted to be right: the
 //! outcome is a choreography, which the validator checks afresh.
 
+mod checks;
 mod cut;
 mod givers;
 mod recipients;
 mod sharing;
 mod sizes;
 mod survey;
+
+pub(crate) use checks::Check;
 
 use crate::{
     Mechanism, Options,

@@ -4,7 +4,7 @@
 //! follows. That saves shared arithmetic on what has already been released to it. Outputs to each member of a
 //! family are sent as they are.
 
-use super::{Draft, End, cut::Cut, sizes::Sizes};
+use super::{Check, Draft, End, cut::Cut, sizes::Sizes};
 use crate::{
     Mechanism,
     choreography::Recipient,
@@ -77,7 +77,9 @@ fn deliveries(draft: &Draft, labels: &mut Labels) -> BTreeMap<usize, Delivery> {
         let Op::Output { output, to, when, values, trust } = &statement.op else { continue };
         let audience = to.map_or_else(Formula::anyone, |to| labels.party(to, *when));
         let rows = to.map_or(0, |to| draft.program[to].ty.depth);
-        let open = to.is_some() && rows == 0 && trust.is_none() && !draft.options.naive;
+        let open = Check::RecipientIsOneParty.passes(to.is_some() && rows == 0)
+            && Check::RecipientAloneTrusts.passes(trust.is_none())
+            && !draft.options.naive;
         let delivery = deliveries.entry(*output).or_insert_with(|| Delivery {
             audience: Formula::no_one(),
             values: Some(values.clone()),
@@ -111,7 +113,8 @@ impl<'a> Pure<'a> {
         audience: &Formula,
         values: &[Var],
     ) -> Option<(Vec<Var>, Vec<Statement>)> {
-        let readable = |var: &Var| audience.implies(&draft.demand(*var).label.readers);
+        let readable =
+            |var: &Var| Check::RecipientMayRead.passes(audience.implies(&draft.demand(*var).label.readers));
         let (mut cut, mut runnable) = (Cut::new(), BTreeMap::new());
         let (mut seen, mut places, mut wanted) = (BTreeSet::new(), BTreeSet::new(), values.to_vec());
         values.iter().for_each(|&value| cut.cost_if_near(End::Used(value), None));

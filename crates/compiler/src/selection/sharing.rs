@@ -4,7 +4,7 @@
 //! turns into shares for nothing, but the only way back is to open it at a `declassify`. So the choice is which
 //! releases to open: one that only feeds more shared arithmetic may not be worth the wait for a round trip.
 
-use super::{Draft, cut::Cut, sizes::Sizes};
+use super::{Check, Draft, cut::Cut, sizes::Sizes};
 use crate::{Mechanism, choreography::Lasting, labels::Labels, rewrite};
 use bulkhead_language::{
     Diagnostic,
@@ -37,7 +37,7 @@ pub fn choose(draft: &mut Draft, labels: &Labels) -> Result<Vec<Lasting>, Vec<Di
     program.visit(|statement| problem.statement(statement));
     let public: Vec<bool> =
         (0..program.state.len()).map(|state| labels.of_state(state).is_public()).collect();
-    for (state, _) in public.iter().enumerate().filter(|(_, public)| !**public) {
+    for (state, _) in public.iter().enumerate().filter(|(_, public)| !Check::SecretState.passes(**public)) {
         problem.cut.cost_if_far(Node::State(state), None);
     }
     if let Some(var) = problem.too_secret {
@@ -89,7 +89,9 @@ impl Problem<'_> {
         for (from, to) in rewrite::dependencies(statement) {
             self.follows(Node::Variable(from), Node::Variable(to));
         }
-        self.tie_parameters(statement);
+        if Check::BodyParameters.is_made() {
+            self.tie_parameters(statement);
+        }
         self.price(statement);
     }
 
@@ -130,7 +132,8 @@ impl Problem<'_> {
             if !draft.may_hold(Mechanism::Shared, demand) {
                 self.too_secret.get_or_insert(result);
             }
-            if draft.is_secret(result) || self.carried.contains(&result) && !demand.label.is_public() {
+            let may_be_stored = Check::SecretAcrossStages.passes(demand.label.is_public());
+            if draft.is_secret(result) || self.carried.contains(&result) && !may_be_stored {
                 self.cut.cost_if_far(node, None);
             } else if draft.options.naive {
                 self.cut.cost_if_far(node, Some(1));
@@ -142,12 +145,16 @@ impl Problem<'_> {
     }
 
     fn clear(&mut self, vars: &[Var]) {
-        vars.iter().for_each(|&var| self.cut.cost_if_near(Node::Variable(var), None));
+        if Check::ClearControl.is_made() {
+            vars.iter().for_each(|&var| self.cut.cost_if_near(Node::Variable(var), None));
+        }
     }
 
     /// If `from` is shared, so is `to`.
     fn follows(&mut self, from: Node, to: Node) {
-        self.cut.cost_if_split(from, to, None);
+        if Check::SharesStayShares.is_made() {
+            self.cut.cost_if_split(from, to, None);
+        }
     }
 
     fn same(&mut self, one: Node, other: Node) {

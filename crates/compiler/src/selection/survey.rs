@@ -1,7 +1,7 @@
 //! Finds the statements that a giver *could* run: the pure ones that read only one bid of its own, and what
 //! everyone knows before the close. Whether it *may* is for labels to say.
 
-use super::Draft;
+use super::{Check, Draft};
 use crate::rewrite;
 use bulkhead_language::ir::{Block, Op, Statement, Var};
 use std::collections::{BTreeMap, BTreeSet};
@@ -85,7 +85,9 @@ impl Survey {
             return self.input(draft, input, results);
         }
         let reads = rewrite::reads(statement);
-        if let Some(reach) = self.common_reach(&reads).filter(|_| rewrite::is_pure(statement)) {
+        if let Some(reach) = self.common_reach(&reads)
+            && Check::GiverIsPure.passes(rewrite::is_pure(statement))
+        {
             let (input, body) = match reach {
                 Reach::Everyone => (None, None),
                 Reach::Giver { input, body } => (Some(input), body),
@@ -116,7 +118,7 @@ impl Survey {
         let single = draft.program[results[0]].ty.depth == 0;
         for (place, &column) in results.iter().enumerate() {
             // A giver that computes anything has given. It cannot speak for the case that it has not.
-            if single && place == 1 {
+            if single && place == 1 && Check::GiverCannotBeAbsent.is_made() {
                 continue;
             } else if single {
                 self.reach.insert(column, Reach::Giver { input, body: None });
@@ -136,7 +138,7 @@ impl Survey {
     fn common_reach(&self, reads: &[Var]) -> Option<Reach> {
         reads.iter().try_fold(Reach::Everyone, |so_far, var| match (so_far, *self.reach.get(var)?) {
             (Reach::Everyone, reach) | (reach, Reach::Everyone) => Some(reach),
-            (one, other) => (one == other).then_some(one),
+            (one, other) => Check::GiverHasOneBid.passes(one == other).then_some(one),
         })
     }
 
@@ -172,10 +174,12 @@ impl Survey {
         for Statement { results, op, .. } in statements {
             if let Op::Declassify { value, when, .. } = *op
                 && let Some(&Reach::Giver { input, body }) = self.reach.get(&value)
-                && body == scope
-                && usize::from(draft.program.interface.inputs[input].stage) == stage
-                && when.is_none_or(|when| when == self.inputs[&input][1])
-                && draft.demand(results[0]).label.is_public()
+                && Check::ReleasedForEveryBid.passes(body == scope)
+                && Check::ReleasedInItsStage
+                    .passes(usize::from(draft.program.interface.inputs[input].stage) == stage)
+                && Check::ReleasedUnconditionally
+                    .passes(when.is_none_or(|when| when == self.inputs[&input][1]))
+                && Check::ReleasedToEveryone.passes(draft.demand(results[0]).label.is_public())
             {
                 self.released.insert(self.source(value));
             }

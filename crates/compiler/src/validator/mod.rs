@@ -310,4 +310,6 @@ impl Validator<'_> {
 }
 
 #[cfg(test)]
+mod broken_selection;
+#[cfg(test)]
 mod tests;
