@@ -79,3 +79,4 @@ If you read only five, read 01, 21, 33, 40 and 71.
 | [95](95-reading-it-as-a-newcomer.md) | Reading it as a newcomer |
 | [96](96-the-last-check.md) | The last check |
 | [114](114-no-quota-loses-a-saved-sheet.md) | No quota loses a saved sheet |
+| [106](106-a-validator-that-agreed-with-itself.md) | A validator that agreed with itself |

@@ -5,10 +5,7 @@
 //! finish what it sends them. Nobody branches, so nobody has to be told of another's choice; and all that a
 //! party waits for is the seal or a certified result, so no order of messages can cause a deadlock.
 
-use crate::{
-    Mechanism,
-    labels::{Label, formula::Formula},
-};
+use crate::Mechanism;
 use bulkhead_language::{
     interface::{Giver, Interface},
     ir::{Block, Op, Printer, Program, Statement, Var},
@@ -22,30 +19,10 @@ pub struct Choreography {
     pub stages: Vec<Vec<Step>>,
     /// For each variable.
     pub mechanisms: Vec<Mechanism>,
-    pub(crate) demands: Vec<Demand>,
-    pub(crate) state: Vec<Lasting>,
-    /// For each output, who gets it.
-    pub(crate) audiences: Vec<Formula>,
-}
-
-/// What a variable's mechanism must live up to.
-#[derive(Debug, Clone)]
-pub(crate) struct Demand {
-    pub label: Label,
-    /// For a column of an input, its giver.
-    pub party: Formula,
-}
-
-/// How a scalar of lasting state is kept, and whether its label lets anyone read it.
-#[derive(Debug, Clone, Copy)]
-pub(crate) struct Lasting {
-    pub mechanism: Mechanism,
-    pub public: bool,
-}
-
-pub(crate) struct Recipient {
-    pub audience: Formula,
-    pub program: Block,
+    /// For each variable, the one of the source whose value it holds: itself, unless selection made it.
+    pub(crate) origins: Vec<Var>,
+    /// For each scalar of lasting state.
+    pub(crate) state: Vec<Mechanism>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -78,11 +55,11 @@ pub enum Action {
 impl Choreography {
     pub(crate) fn weave(
         mut program: Program,
-        demands: Vec<Demand>,
+        origins: Vec<Var>,
         mechanisms: Vec<Mechanism>,
-        state: Vec<Lasting>,
+        state: Vec<Mechanism>,
         givers: Vec<Block>,
-        recipients: Vec<Recipient>,
+        recipients: Vec<Block>,
     ) -> Self {
         let mut stages = vec![Vec::new(); program.stages.len()];
         for (input, block) in givers.into_iter().enumerate() {
@@ -93,17 +70,19 @@ impl Choreography {
             let actions = [Action::Seal].into_iter().chain(statements.into_iter().map(Action::Run));
             steps.extend(actions.map(|action| Step { at: Place::Committee, action }));
         }
-        let mut audiences = Vec::new();
         for (output, recipient) in recipients.into_iter().enumerate() {
             let stage = usize::from(program.interface.outputs[output].stage);
-            stages[stage].extend(steps(Place::Recipient(output), recipient.program));
-            audiences.push(recipient.audience);
+            stages[stage].extend(steps(Place::Recipient(output), recipient));
         }
-        Self { program, stages, mechanisms, demands, state, audiences }
+        Self { program, stages, mechanisms, origins, state }
     }
 
     pub fn mechanism(&self, var: Var) -> Mechanism {
         self.mechanisms[var.index()]
+    }
+
+    pub(crate) fn origin(&self, var: Var) -> Var {
+        self.origins[var.index()]
     }
 }
 

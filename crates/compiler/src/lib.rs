@@ -20,7 +20,6 @@ pub use choreography::Choreography;
 pub use compiled::{Compiled, Network, Options};
 pub use explain::Explanation;
 pub use mechanisms::Mechanism;
-pub use validator::{Flaw, validate};
 
 use bulkhead_language::{Diagnostic, Span, ir::Program};
 
@@ -44,7 +43,7 @@ impl Split {
         let central = bulkhead_language::lower(source)?;
         let mut labels = labels::check(&central)?;
         let (choreography, fates) = selection::select(&central, &mut labels, options)?;
-        validate(&choreography).map_err(|flaw| {
+        validator::validate(&choreography, &central, &mut labels).map_err(|flaw| {
             let error = Diagnostic::new("internal", Span::default(), "the compiler's own split is not safe");
             vec![error.note(flaw.to_string()).help("this is a bug in the compiler, not in the program")]
         })?;

@@ -37,7 +37,7 @@ pub fn project(choreography: &Choreography, options: Options) -> Compiled {
         version: Compiled::VERSION,
         options,
         mechanisms: choreography.mechanisms.clone(),
-        state: choreography.state.iter().map(|lasting| lasting.mechanism).collect(),
+        state: choreography.state.clone(),
         carried: rewrite::carried(&program),
         program,
         givers,

@@ -4,10 +4,9 @@
 //! for them, so it may pick only values whose label lets their giver corrupt them. Whatever follows an `endorse`
 //! therefore stays with the committee.
 
-use super::{Check, Draft, End, cut::Cut, sizes::Sizes, survey::Survey};
+use super::{Check, Demand, Draft, End, cut::Cut, sizes::Sizes, survey::Survey};
 use crate::{
     Mechanism,
-    choreography::Demand,
     labels::{Label, Labels, formula::Formula},
     mechanisms::Cost,
     rewrite,

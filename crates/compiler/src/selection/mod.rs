@@ -19,8 +19,8 @@ pub(crate) use checks::Check;
 
 use crate::{
     Mechanism, Options,
-    choreography::{Choreography, Demand},
-    labels::{Labels, formula::Formula},
+    choreography::Choreography,
+    labels::{Label, Labels, formula::Formula},
     mechanisms::{Cost, Work},
     rewrite::{self, Aliases},
 };
@@ -45,11 +45,20 @@ pub struct Fates {
     pub computed: BTreeSet<Var>,
 }
 
+/// What a variable's mechanism must live up to.
+#[derive(Debug, Clone)]
+struct Demand {
+    label: Label,
+    /// For a column of an input, its giver.
+    party: Formula,
+}
+
 /// A program on its way to being split. Its stages are what is left to the committee.
 struct Draft {
     options: Options,
     program: Program,
     demands: Vec<Demand>,
+    origins: Vec<Var>,
     mechanisms: Vec<Mechanism>,
     fates: Fates,
 }
@@ -64,6 +73,7 @@ pub fn select(
         options,
         program: source.clone(),
         demands: (0..source.variables.len() as u32).map(demand).collect(),
+        origins: (0..source.variables.len() as u32).map(Var).collect(),
         mechanisms: vec![Mechanism::Replicated; source.variables.len()],
         fates: Fates::default(),
     };
@@ -73,8 +83,8 @@ pub fn select(
     let recipients = recipients::split(&mut draft, labels);
     draft.simplify();
     let state = sharing::choose(&mut draft, labels)?;
-    let Draft { program, demands, mechanisms, fates, .. } = draft;
-    Ok((Choreography::weave(program, demands, mechanisms, state, givers, recipients), fates))
+    let Draft { program, origins, mechanisms, fates, .. } = draft;
+    Ok((Choreography::weave(program, origins, mechanisms, state, givers, recipients), fates))
 }
 
 impl Draft {
@@ -130,6 +140,7 @@ impl Draft {
             Variable { ty: Type { depth, ..*ty }, name: name.clone(), site: *site, mentions: Vec::new() };
         self.program.variables.push(variable);
         self.demands.push(self.demand(like).clone());
+        self.origins.push(self.origins[like.index()]);
         self.mechanisms.push(mechanism);
         Var(self.demands.len() as u32 - 1)
     }

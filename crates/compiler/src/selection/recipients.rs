@@ -7,7 +7,6 @@
 use super::{Check, Draft, End, cut::Cut, sizes::Sizes};
 use crate::{
     Mechanism,
-    choreography::Recipient,
     labels::{Labels, formula::Formula},
     mechanisms::Cost,
     rewrite,
@@ -37,7 +36,7 @@ struct Pure<'a> {
     known: BTreeSet<Var>,
 }
 
-pub fn split(draft: &mut Draft, labels: &mut Labels) -> Vec<Recipient> {
+pub fn split(draft: &mut Draft, labels: &mut Labels) -> Vec<Block> {
     let (stages, sizes) = (draft.program.stages.clone(), Sizes::of(&draft.program));
     let pure = Pure::among(stages.iter().flatten());
     let mut replaced = BTreeMap::new();
@@ -60,7 +59,7 @@ pub fn split(draft: &mut Draft, labels: &mut Labels) -> Vec<Recipient> {
                 Block { yields: block.parameters.clone(), ..block }
             }
         };
-        recipients.push(Recipient { audience, program });
+        recipients.push(program);
     }
     for statement in draft.program.stages.iter_mut().flatten() {
         if let Op::Output { output, values, trust, .. } = &mut statement.op {

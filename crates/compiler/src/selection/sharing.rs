@@ -5,7 +5,7 @@
 //! releases to open: one that only feeds more shared arithmetic may not be worth the wait for a round trip.
 
 use super::{Check, Draft, cut::Cut, sizes::Sizes};
-use crate::{Mechanism, choreography::Lasting, labels::Labels, rewrite};
+use crate::{Mechanism, labels::Labels, rewrite};
 use bulkhead_language::{
     Diagnostic,
     ir::{Op, Statement, Var},
@@ -29,7 +29,7 @@ struct Problem<'a> {
 }
 
 /// Gives every variable of the committee's program its mechanism, and returns those of the lasting state.
-pub fn choose(draft: &mut Draft, labels: &Labels) -> Result<Vec<Lasting>, Vec<Diagnostic>> {
+pub fn choose(draft: &mut Draft, labels: &Labels) -> Result<Vec<Mechanism>, Vec<Diagnostic>> {
     let (program, carried) =
         (&draft.program, rewrite::carried(&draft.program).into_iter().flatten().collect());
     let mut problem =
@@ -56,11 +56,7 @@ pub fn choose(draft: &mut Draft, labels: &Labels) -> Result<Vec<Lasting>, Vec<Di
     });
     let held =
         |state| if shared.contains(&Node::State(state)) { Mechanism::Shared } else { Mechanism::Replicated };
-    Ok(public
-        .into_iter()
-        .enumerate()
-        .map(|(state, public)| Lasting { mechanism: held(state), public })
-        .collect())
+    Ok((0..public.len()).map(held).collect())
 }
 
 impl Problem<'_> {

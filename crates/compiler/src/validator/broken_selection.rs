@@ -158,7 +158,7 @@ fn a_recipient_that_is_sent_a_secret_beside_its_own_value() {
 fn a_recipient_that_finishes_a_whole_table() {
     let table = "let told = declassify bids.by_sender(|_, own| own.sum_by(|bid| bid.value)) to {read: each};
         output squares to each = told.map_values(|told| told * told);";
-    assert_refused(Check::RecipientIsOneParty, &[BIDS, ENDORSE, table], "");
+    assert_refused(Check::RecipientIsOneParty, &[BIDS, ENDORSE, table], "is not what is received");
 }
 
 #[test]
@@ -197,8 +197,6 @@ fn a_clear_value_that_is_computed_from_shares() {
 
 #[test]
 fn a_loop_that_carries_a_value_by_two_mechanisms() {
-    let keep = "state total: u32 = 0; total = bids.fold(0 as u32, |_, bid| bid.slot as u32);
-        output last to all = bids.fold(0 as u32, |so_far, _| so_far);
-        state same: u32 = 0; same = bids.fold(1 as u32, |_, _| auction);";
+    let keep = "state last: u32 = 0; last = bids.fold(1 as u32, |_, _| auction);";
     assert_refused_if_naive(Check::BodyParameters, &[BIDS, keep], "without being declassified");
 }

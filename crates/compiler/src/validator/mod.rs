@@ -1,27 +1,45 @@
-//! Checks a finished choreography, trusting nothing that selection did. A sceptic need read only this file, the
-//! label checker, and the authority that each mechanism claims.
+//! Checks a finished choreography against the source and its labels. A sceptic need read only this folder and the
+//! label checker: nothing here calls selection or a mechanism's own account of itself.
+//!
+//! It takes two things from selection: that the steps compute what the source does, which tests on random programs
+//! check, and which variable of the source each of its own stands for.
 //!
 //! - **Places.** A step uses only what its own place has defined, and each variable is defined once.
-//! - **Authority.** Every variable's mechanism covers its label. Whatever a giver sends, it may corrupt;
-//!   whatever a recipient is sent, it may read; whatever is kept in the clear between stages is public.
+//! - **Secrecy and trust** ([`authority`]). Whoever can read or alter a value where it is held may do so by its
+//!   label. Whatever a giver sends, it may corrupt; whatever a recipient is sent, it may read; whatever is kept in
+//!   the clear between stages is public.
 //! - **Shares stay shares.** Nothing clear follows from a shared value, except by a `Declassify`.
 //! - **Control is public.** Lengths, recipients and aborts follow from clear, public values.
 //! - **Order.** In each stage the givers are done before the seal, and the committee does nothing before it.
 //! - **Messages match.** Every receive has its send, with the same types, and every send its receive.
 
+mod authority;
+
 use crate::{
     Mechanism,
     choreography::{Action, Choreography, Place, Step},
+    labels::Labels,
 };
-use bulkhead_language::ir::{Op, Statement, Type, Var};
+use authority::Authority;
+use bulkhead_language::ir::{Op, Program, Statement, Type, Var};
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum Flaw {
     #[error("{0:?} is used where it is not known, or is defined twice")]
     Misplaced(Var),
-    #[error("{0:?} is held by a mechanism that its label does not allow")]
-    Authority(Var),
+    #[error("{0:?} is held by a mechanism that cannot be used in its place")]
+    Mechanism(Var),
+    #[error("{0:?} is held in sight of someone who may not read it")]
+    Secrecy(Var),
+    #[error("{0:?} is held in reach of someone who may not alter it")]
+    Trust(Var),
+    #[error("{0:?} is left to a giver, and follows from more than one bid")]
+    SeveralBids(Var),
+    #[error("the giver of input {0} is left to say whether it gave")]
+    Absent(usize),
+    #[error("output {0} is left to its recipient to finish, and others rely on it")]
+    Uncertified(usize),
     #[error("{0:?} is shared, and reaches the clear without being declassified")]
     Exposed(Var),
     #[error("{0:?} decides what everyone sees, and is not public")]
@@ -44,23 +62,23 @@ fn require(holds: bool, flaw: Flaw) -> Verdict {
     if holds { Ok(()) } else { Err(flaw) }
 }
 
-pub fn validate(choreography: &Choreography) -> Verdict {
+pub fn validate(choreography: &Choreography, source: &Program, labels: &mut Labels) -> Verdict {
     let mut validator = Validator {
         whole: choreography,
+        authority: Authority::new(choreography, source, labels),
         stage: 0,
         defined: BTreeSet::new(),
         visible: BTreeMap::new(),
         in_flight: BTreeMap::new(),
         unopened: BTreeMap::new(),
     };
-    for (state, lasting) in choreography.state.iter().enumerate() {
-        require(lasting.public || lasting.mechanism == Mechanism::Shared, Flaw::ExposedState(state))?;
-    }
+    validator.authority.state()?;
     choreography.stages.iter().try_for_each(|steps| validator.stage(steps))
 }
 
 struct Validator<'a> {
     whole: &'a Choreography,
+    authority: Authority<'a>,
     stage: usize,
     defined: BTreeSet<Var>,
     /// Where and in which stage each variable in scope was defined.
@@ -147,9 +165,12 @@ impl Validator<'_> {
         }
         results.iter().try_for_each(|&var| self.define(at, var))?;
         if at == Place::Committee {
-            self.authority(statement)?;
+            self.holders(statement)?;
             self.flows(statement)?;
             return self.messages(statement);
+        }
+        if let Place::Recipient(output) = at {
+            self.authority.finished_by_recipient(output)?;
         }
         let joint = matches!(op, Op::Declassify { .. } | Op::Random | Op::Input { .. } | Op::Recall(_));
         require(!joint && !results.is_empty(), Flaw::Order(at))
@@ -160,7 +181,7 @@ impl Validator<'_> {
         self.visible.insert(var, (at, self.stage));
         require(
             (self.whole.mechanism(var) == Mechanism::Local) == (at != Place::Committee),
-            Flaw::Authority(var),
+            Flaw::Mechanism(var),
         )
     }
 
@@ -168,33 +189,27 @@ impl Validator<'_> {
         let &(_, stage) = self.visible.get(&var).filter(|found| found.0 == at).ok_or(Flaw::Misplaced(var))?;
         // A commitment was opened to everyone in its own stage.
         let safe = matches!(self.whole.mechanism(var), Mechanism::Shared | Mechanism::Commitment);
-        require(stage == self.stage || safe || self.is_public(var), Flaw::Authority(var))
+        require(stage == self.stage || safe || self.is_public(var), Flaw::Secrecy(var))
     }
 
-    fn authority(&mut self, Statement { results, op, .. }: &Statement) -> Verdict {
-        let may_hold = |mechanism: Mechanism, var: Var| {
-            let demand = &self.whole.demands[var.index()];
-            mechanism.may_hold(&demand.label, self.whole.program.interface.committee, &demand.party)
+    fn holders(&mut self, Statement { results, op, .. }: &Statement) -> Verdict {
+        let Op::Input { input, .. } = op else {
+            return results.iter().try_for_each(|&var| self.authority.computed(var));
         };
-        for (place, &var) in results.iter().enumerate() {
-            let mechanism = self.whole.mechanism(var);
-            let allowed = match (op, mechanism) {
-                (Op::Input { .. }, _) if place < 2 => mechanism == Mechanism::Signed,
-                (Op::Input { .. }, Mechanism::Replicated) => false,
-                (Op::Input { .. }, _) => may_hold(Mechanism::Local, var) && may_hold(mechanism, var),
-                (_, Mechanism::Replicated | Mechanism::Shared) => may_hold(mechanism, var),
-                _ => false,
-            };
-            require(allowed, Flaw::Authority(var))?;
-            if mechanism == Mechanism::Commitment {
-                self.unopened.insert(var, results[1]);
+        let (header, columns) = results.split_at(2);
+        for &var in header {
+            require(self.whole.mechanism(var) == Mechanism::Signed, Flaw::Mechanism(var))?;
+        }
+        for &column in columns {
+            if self.whole.mechanism(column) == Mechanism::Commitment {
+                self.unopened.insert(column, header[1]);
             }
         }
-        Ok(())
+        self.authority.sent(*input, columns)
     }
 
     fn flows(&self, Statement { results, op, .. }: &Statement) -> Verdict {
-        let state = |state: &usize| self.whole.state[*state].mechanism;
+        let state = |state: &usize| self.whole.state[*state];
         match op {
             Op::Length(_) | Op::Input { .. } => Ok(()),
             Op::Annotate { .. } | Op::Endorse { .. } => Err(Flaw::Order(Place::Committee)),
@@ -237,11 +252,8 @@ impl Validator<'_> {
                     Flaw::Unmatched(from),
                 )
             }
-            Op::Output { output, to, values, .. } => {
-                for &value in values {
-                    let readers = &self.whole.demands[value.index()].label.readers;
-                    require(self.whole.audiences[*output].implies(readers), Flaw::Misdelivered(value))?;
-                }
+            Op::Output { output, to, when, values, .. } => {
+                self.authority.delivered(*to, *when, values)?;
                 let types = self.types(values, to.map_or(0, |to| self.whole.program[to].ty.depth));
                 let earlier = self.in_flight.insert(Place::Recipient(*output), types.clone());
                 require(
@@ -272,11 +284,11 @@ impl Validator<'_> {
     }
 
     fn is_clear(&self, var: Var) -> bool {
-        self.whole.mechanism(var).is_clear()
+        self.whole.mechanism(var) != Mechanism::Shared
     }
 
     fn is_public(&self, var: Var) -> bool {
-        self.whole.demands[var.index()].label.is_public()
+        self.authority.is_public(var)
     }
 
     fn control(&self, vars: &[Var]) -> Verdict {

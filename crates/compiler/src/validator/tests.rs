@@ -4,7 +4,6 @@ use super::{Flaw, validate};
 use crate::{
     Choreography, Mechanism, Options, Split,
     choreography::{Action, Place, Step},
-    labels::formula::Formula,
 };
 use bulkhead_language::ir::{Op, Statement, Var};
 
@@ -22,14 +21,19 @@ const STAGED: &str = "committee 4 tolerating 1; party Alice;
         total += logged;
     }";
 
-fn choreography(source: &str) -> Choreography {
-    Split::of(source, Options::default()).unwrap().choreography
+fn split(source: &str) -> Split {
+    Split::of(source, Options::default()).unwrap()
+}
+
+fn verdict(split: &mut Split, broken: &Choreography) -> Result<(), Flaw> {
+    validate(broken, &split.central, &mut split.labels)
 }
 
 fn flaw(source: &str, damage: impl FnOnce(&mut Choreography)) -> Flaw {
-    let mut broken = choreography(source);
+    let mut split = split(source);
+    let mut broken = split.choreography.clone();
     damage(&mut broken);
-    validate(&broken).unwrap_err()
+    verdict(&mut split, &broken).unwrap_err()
 }
 
 fn place_of(choreography: &Choreography, wanted: impl Fn(&Step) -> bool) -> usize {
@@ -57,7 +61,8 @@ fn column(choreography: &mut Choreography) -> Var {
 #[test]
 fn no_shared_variable_can_be_held_any_other_way() {
     let mut tried = 0;
-    for mut broken in [LANE, CAPACITY].map(choreography) {
+    for mut split in [LANE, CAPACITY].map(split) {
+        let mut broken = split.choreography.clone();
         let mut shared = Vec::new();
         for step in broken.stages.iter().flatten() {
             let Action::Run(top) = &step.action else { continue };
@@ -66,13 +71,13 @@ fn no_shared_variable_can_be_held_any_other_way() {
             });
         }
         shared.retain(|&var: &Var| {
-            broken.mechanism(var) == Mechanism::Shared && !broken.demands[var.index()].label.is_public()
+            broken.mechanism(var) == Mechanism::Shared && !split.labels.of(broken.origin(var)).is_public()
         });
         for var in shared {
             for mechanism in Mechanism::ALL {
                 broken.mechanisms[var.index()] = mechanism;
                 assert_eq!(
-                    validate(&broken).is_ok(),
+                    verdict(&mut split, &broken).is_ok(),
                     mechanism == Mechanism::Shared,
                     "{var:?} as {mechanism}"
                 );
@@ -86,14 +91,15 @@ fn no_shared_variable_can_be_held_any_other_way() {
 
 #[test]
 fn no_step_can_be_left_out_but_a_delivery() {
-    for whole in [LANE, TENDER].map(choreography) {
+    for mut split in [LANE, TENDER].map(split) {
+        let whole = split.choreography.clone();
         for (place, step) in whole.stages[0].iter().enumerate() {
             let mut broken = whole.clone();
             broken.stages[0].remove(place);
             // `price` and `transit` are each delivered twice, and the other delivery still feeds the receive.
             let spare =
                 matches!(&step.action, Action::Run(Statement { op: Op::Output { to: Some(_), .. }, .. }));
-            assert_eq!(validate(&broken).is_ok(), spare, "{step:?}");
+            assert_eq!(verdict(&mut split, &broken).is_ok(), spare, "{step:?}");
         }
     }
 }
@@ -103,18 +109,21 @@ fn a_label_cannot_excuse_opening_without_a_declassify() {
     let found = flaw(LANE, |it| {
         let compared = statement(it, |op| matches!(op, Op::Less(_))).results[0];
         it.mechanisms[compared.index()] = Mechanism::Replicated;
-        it.demands[compared.index()].label.readers = Formula::anyone();
+        let public = statement(it, |op| matches!(op, Op::Parameter(_))).results[0];
+        it.origins[compared.index()] = it.origin(public);
     });
     assert!(matches!(found, Flaw::Exposed(_)));
 }
 
 #[test]
-fn a_giver_cannot_send_what_everyone_trusts() {
+fn a_column_cannot_take_the_label_of_another_variable_than_is_sent() {
     let found = flaw(LANE, |it| {
         let price = column(it);
-        it.demands[price.index()].label.corrupters = Formula::operators(3);
+        it.mechanisms[price.index()] = Mechanism::Signed;
+        let public = statement(it, |op| matches!(op, Op::Parameter(_))).results[0];
+        it.origins[price.index()] = it.origin(public);
     });
-    assert!(matches!(found, Flaw::Authority(_)));
+    assert_eq!(found, Flaw::Unmatched(Place::Giver(1)));
 }
 
 #[test]
@@ -123,7 +132,7 @@ fn a_commitment_cannot_be_weakened_to_shares() {
         let price = column(it);
         it.mechanisms[price.index()] = Mechanism::Shared;
     });
-    assert!(matches!(found, Flaw::Authority(_)));
+    assert!(matches!(found, Flaw::Trust(_)));
 }
 
 #[test]
@@ -202,10 +211,10 @@ fn an_abort_cannot_follow_from_a_secret() {
 
 #[test]
 fn secrets_cannot_be_kept_in_the_clear() {
-    assert_eq!(flaw(STAGED, |it| it.state[0].mechanism = Mechanism::Replicated), Flaw::ExposedState(0));
+    assert_eq!(flaw(STAGED, |it| it.state[0] = Mechanism::Replicated), Flaw::ExposedState(0));
     let found = flaw(STAGED, |it| {
         let logged = statement(it, |op| matches!(op, Op::Declassify { .. })).results[0];
         it.mechanisms[logged.index()] = Mechanism::Replicated;
     });
-    assert!(matches!(found, Flaw::Authority(_)));
+    assert!(matches!(found, Flaw::Secrecy(_)));
 }
