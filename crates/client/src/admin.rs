@@ -7,7 +7,7 @@ use crate::{
     Error,
     switchboard::{Answers, Switchboard, repeated},
 };
-use bulkhead_host::{Dial, Event, Host, Limits, Task};
+use bulkhead_host::{Dial, Event, Host, Limits, LinkKind, Task};
 use bulkhead_primitives::{AuctionId, Committee, DeploymentId, Digest, OperatorId, SecretKey, Window, codec};
 use bulkhead_protocol::{
     admin::{FRAME_BYTES_MAX, MOTION_BYTES_MAX, Reply, Request, Status},
@@ -16,7 +16,7 @@ use bulkhead_protocol::{
 };
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-const LIMITS: Limits = Limits { frame_bytes: FRAME_BYTES_MAX, queue_bytes: 32 << 20 };
+const LIMITS: Limits = Limits { kind: LinkKind::Admin, frame_bytes: FRAME_BYTES_MAX, queue_bytes: 32 << 20 };
 const WORDS_IN_A_MOTION: usize = 50_000;
 const POLL: Duration = Duration::from_millis(25);
 
@@ -238,7 +238,7 @@ async fn keep_line(host: Host, dial: Dial, operator: OperatorId, board: Arc<Swit
         match events.recv().await {
             Event::Connected => board.connected(operator, sender.clone()),
             Event::Disconnected => board.disconnected(operator),
-            Event::Frame(frame) => codec::decode(&frame).map_or((), |reply| board.deliver(operator, reply)),
+            Event::Frame(frame) => LIMITS.decode(&frame).map_or((), |reply| board.deliver(operator, reply)),
         }
     }
 }

@@ -1,10 +1,10 @@
 //! The bidder's one connection to one operator, through whichever of its gateways works.
 
 use crate::{courier::News, switchboard::Switchboard};
-use bulkhead_host::{Host, Limits, Link};
+use bulkhead_host::{Host, Limits, Link, LinkKind};
 use bulkhead_primitives::{OperatorId, SecretKey, codec};
 use bulkhead_protocol::{
-    bidder::{Reply, Request},
+    bidder::{REPLY_LIST_BYTES_MAX, Reply, Request},
     genesis::Contact,
 };
 use bytes::Bytes;
@@ -12,7 +12,7 @@ use rand::RngExt;
 use std::{sync::Arc, time::Duration};
 use tokio::sync::mpsc;
 
-const LIMITS: Limits = Limits { frame_bytes: 64 << 20, queue_bytes: 16 << 20 };
+const LIMITS: Limits = Limits { kind: LinkKind::Bidder, frame_bytes: 64 << 20, queue_bytes: 16 << 20 };
 const PAUSE_MIN: Duration = Duration::from_millis(50);
 const PAUSE_MAX: Duration = Duration::from_secs(2);
 const CONNECT_PATIENCE: Duration = Duration::from_secs(15);
@@ -70,7 +70,7 @@ impl Line {
                 biased;
                 frame = link.receiver.recv() => {
                     (silences, idle, heard_at_business) = (0, 0, self.board.business());
-                    self.dispatch(codec::decode(&frame?).ok()?).await?;
+                    self.dispatch(decode(&frame?)?).await?;
                 }
                 () = &mut check => {
                     match silences {
@@ -97,7 +97,7 @@ impl Line {
             link.sender.send(self.hello.clone());
             let welcomed = async {
                 loop {
-                    let reply = codec::decode(&link.receiver.recv().await?).ok()?;
+                    let reply = decode(&link.receiver.recv().await?)?;
                     let is_welcome = matches!(reply, Reply::Welcome(_));
                     self.board.deliver(self.operator, reply);
                     if is_welcome {
@@ -126,5 +126,32 @@ impl Line {
 
     async fn tell_courier(&self, news: News) -> Option<()> {
         self.courier.send((self.operator, news)).await.ok()
+    }
+}
+
+/// Nothing in the frame has been checked yet, and its sender may be a cheater.
+fn decode(frame: &[u8]) -> Option<Reply> {
+    codec::decode_within(frame, REPLY_LIST_BYTES_MAX).ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use bulkhead_protocol::bidder::Interest;
+
+    /// A list of so many auctions without parameters, which take two bytes each on the wire and 32 in memory.
+    fn listing(auctions: usize) -> Vec<u8> {
+        let empty = Reply::Auctions { round: 0, which: Interest::All, epoch: 0, auctions: Vec::new() };
+        let mut frame = codec::encode(&empty).to_vec();
+        frame.pop();
+        frame.extend(codec::encode(&auctions));
+        frame.resize(frame.len() + 2 * auctions, 0);
+        frame
+    }
+
+    #[test]
+    fn a_reply_that_would_swell_to_many_times_the_largest_frame_is_refused() {
+        assert!(decode(&listing(100_000)).is_some());
+        assert!(decode(&listing(5_000_000)).is_none());
     }
 }

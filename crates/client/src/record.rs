@@ -1,7 +1,7 @@
 //! Fetching the public record of a shard, which any party may do.
 
 use crate::Client;
-use bulkhead_primitives::{OperatorId, Shard, codec};
+use bulkhead_primitives::{OperatorId, Shard};
 use bulkhead_protocol::{
     bidder::{Reply, Request},
     ledger::Ledger,
@@ -27,7 +27,7 @@ impl Client {
                 let Some(bytes) = self.download(operator, shard, patience).await else { continue };
                 let (ledger, mut random) = (ledger.clone(), host.rng());
                 let check = move || {
-                    let record = codec::decode::<Record>(&bytes).ok()?;
+                    let record = Record::decode(&bytes).ok()?;
                     (record.shard() == shard && record.verify(&ledger, &mut random).is_ok()).then_some(record)
                 };
                 match host.compute(check).await {

@@ -4,16 +4,19 @@ use crate::{
     Error, Seat,
     message::{self, Greeting, Message, RATION_BYTES, RATION_PERIOD},
 };
-use bulkhead_host::{Event, Host, Inbox, Incoming, Limits, Link, Listener, Mesh, Ration, Sender, Task};
+use bulkhead_host::{
+    Event, Host, Inbox, Incoming, Limits, Link, LinkKind, Listener, Mesh, Ration, Sender, Task,
+};
 use bulkhead_primitives::{Digest, OperatorId, PublicKey, codec};
 use bulkhead_protocol::{admin, feed::Report};
 use std::collections::{BTreeMap, VecDeque};
 use tokio::sync::mpsc;
 
 /// A worker's first frame is the whole ledger.
-const WORKER_LIMITS: Limits = Limits { frame_bytes: 4 << 20, queue_bytes: 256 << 20 };
-const ADMIN_LIMITS: Limits = Limits { frame_bytes: admin::FRAME_BYTES_MAX, queue_bytes: 16 << 20 };
-const GREETING_LIMITS: Limits = Limits { frame_bytes: 16, queue_bytes: 0 };
+const WORKER_LIMITS: Limits = Limits { kind: LinkKind::Feed, frame_bytes: 4 << 20, queue_bytes: 256 << 20 };
+const ADMIN_LIMITS: Limits =
+    Limits { kind: LinkKind::Admin, frame_bytes: admin::FRAME_BYTES_MAX, queue_bytes: 16 << 20 };
+const GREETING_BYTES: usize = 16;
 const UNGREETED_PER_PEER_MAX: usize = 4;
 const ADMIN_LINKS_MAX: usize = 256;
 const WORKER_LINKS_MAX: usize = 4096;
@@ -116,7 +119,7 @@ impl Door {
     fn admit(&mut self, from: OperatorId, frame: &[u8]) -> Option<Box<Message>> {
         let now = self.host.now();
         let frame = self.ration.take(now, (from, "bytes"), frame.len(), RATION_BYTES).then_some(frame)?;
-        let message: Box<Message> = codec::decode(frame).ok()?;
+        let message: Box<Message> = message::LIMITS.decode(frame).ok()?;
         let (kind, limit) = message.ration();
         self.ration.take(now, (from, kind), 1, limit).then_some(message)
     }
@@ -160,13 +163,16 @@ impl Porter {
             let task = self.host.spawn(hear_worker(incoming.admit(WORKER_LIMITS), number, visits));
             return Some((task, WORKER_LINKS_MAX));
         }
-        let (mut link, control, log) =
-            (incoming.admit(GREETING_LIMITS), self.control.clone(), self.log.clone());
+        let kind = incoming.kind();
+        let (greeting, mesh) = match kind {
+            LinkKind::Control => (Greeting::Control, self.control.clone()),
+            LinkKind::Log => (Greeting::Log, self.log.clone()),
+            _ => return None,
+        };
+        let mut link = incoming.admit(Limits { kind, frame_bytes: GREETING_BYTES, queue_bytes: 0 });
         let task = self.host.spawn(async move {
-            match link.receiver.recv().await.and_then(|frame| codec::decode(&frame).ok()) {
-                Some(Greeting::Control) => control.adopt(operator, link),
-                Some(Greeting::Log) => log.adopt(operator, link),
-                None => {}
+            if link.receiver.recv().await == Some(codec::encode(&greeting)) {
+                mesh.adopt(operator, link);
             }
         });
         Some((task, UNGREETED_PER_PEER_MAX))

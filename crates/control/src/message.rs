@@ -1,6 +1,6 @@
 //! What control nodes say to each other, outside the log. Each frame is one message.
 
-use bulkhead_host::Limits;
+use bulkhead_host::{Limits, LinkKind};
 use bulkhead_primitives::{Certificate, Digest, Epoch, Signature, Signed, Window};
 use bulkhead_protocol::{
     genesis::{Genesis, Unanimous},
@@ -10,7 +10,7 @@ use bulkhead_sharing::{Holders, Seed};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
-pub const LIMITS: Limits = Limits { frame_bytes: 2 << 20, queue_bytes: 8 << 20 };
+pub const LIMITS: Limits = Limits { kind: LinkKind::Control, frame_bytes: 2 << 20, queue_bytes: 8 << 20 };
 
 /// The first frame on a link between control nodes. The log has links of its own, so that no vote waits
 /// behind anything else.

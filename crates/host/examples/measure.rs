@@ -1,11 +1,11 @@
 //! Measures a real host on loopback: `cargo run --release -p bulkhead-host --example measure`.
 
-use bulkhead_host::{Host, Limits, Link, Listener, Runtime, Threads};
+use bulkhead_host::{Host, Limits, Link, LinkKind, Listener, Runtime, Threads};
 use bulkhead_primitives::SecretKey;
 use bytes::Bytes;
 use std::{error::Error, time::Instant};
 
-const LIMITS: Limits = Limits { frame_bytes: 1 << 20, queue_bytes: 16 << 20 };
+const LIMITS: Limits = Limits { kind: LinkKind::Joint, frame_bytes: 1 << 20, queue_bytes: 16 << 20 };
 
 type Outcome<T = ()> = Result<T, Box<dyn Error + Send + Sync>>;
 

@@ -1,6 +1,7 @@
 //! What a [`Host`](crate::Host) is made of. Node code has no use for this module: it is for those who
 //! supply a world, real or simulated, or who tamper with one.
 
+use crate::LinkKind;
 use bulkhead_primitives::{PublicKey, SecretKey, Time};
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -68,6 +69,7 @@ pub trait Network: Send + Sync {
         address: &'a str,
         key: &'a SecretKey,
         peer: &'a PublicKey,
+        kind: LinkKind,
     ) -> Attempt<'a, Connection>;
 }
 
@@ -80,6 +82,7 @@ pub trait Acceptor: Send + Sync {
 /// An authenticated connection. It closes when both halves are dropped.
 pub struct Connection {
     pub peer: PublicKey,
+    pub kind: LinkKind,
     pub reader: Box<dyn Reader>,
     pub writer: Box<dyn Writer>,
 }

@@ -109,11 +109,11 @@ struct Dialler<From> {
 
 impl<From: Copy + Send + Sync + 'static> Dialler<From> {
     async fn run(self) {
-        let Dial { address, key, peer, .. } = &self.dial;
+        let Dial { address, key, peer, limits, .. } = &self.dial;
         let mut random = self.host.rng();
         let mut pause = PAUSE_MIN;
         while !self.outbox.is_closed() {
-            match self.host.backends().network.connect(address, key, peer).await {
+            match self.host.backends().network.connect(address, key, peer, limits.kind).await {
                 Ok(connection) => {
                     let (start, taken) = (self.host.now(), self.outbox.frames_taken());
                     let outcome = self.converse(connection).await;

@@ -10,7 +10,9 @@
 //!   was synced. Nothing stops a disk from being swapped for an older or an empty one.
 //! - **A [`Link`]** delivers whole frames that only its peer's key can have sent and nobody else can
 //!   read. Frames may be lost, repeated or reordered, but nothing arrives before, or without, a
-//!   connection's first frame. Sending never blocks.
+//!   connection's first frame. Sending never blocks. Both ends agree on its [`LinkKind`].
+//! - **No peer can take what the others need.** The disk has threads and file descriptors that no link can
+//!   use. Each peer has a few name lookups of its own, and callers share the remaining descriptors fairly.
 
 pub mod backend;
 pub mod commonware;
@@ -25,11 +27,11 @@ mod task;
 
 pub use dial::{Dial, Event, Events};
 pub use journal::{DiskError, Journal};
-pub use link::{Incoming, Limits, Link, Listener, Receiver};
+pub use link::{Incoming, Limits, Link, LinkKind, Listener, Receiver};
 pub use mesh::{Inbox, Mesh};
 pub use outbox::Sender;
 pub use ration::Ration;
-pub use real::{Runtime, Threads};
+pub use real::{Resolver, Runtime, Threads};
 pub use task::{Task, Tasks};
 
 use backend::{Backends, Pool, Sleep};

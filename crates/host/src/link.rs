@@ -4,20 +4,82 @@ use crate::{
     Host, Sender,
     backend::{Acceptor, Connection, Reader},
 };
-use bulkhead_primitives::{PublicKey, SecretKey};
+use bulkhead_primitives::{PublicKey, SecretKey, codec};
 use bytes::Bytes;
+use serde::de::DeserializeOwned;
 use std::{future::poll_fn, io, time::Duration};
 
 /// How long a closed link goes on trying to write its last frames.
 const LINGER: Duration = Duration::from_secs(2);
 
-/// How much memory one peer may cost.
+/// How many times the largest frame a decoded one may take. The densest honest message, a list of small numbers,
+/// takes four times its length.
+const DECODED_FRAMES_MAX: usize = 4;
+
+/// What a link is for. An operator has one key for all its links, so both ends also agree on this in the handshake,
+/// and what is said on one kind of link is never heard on another.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum LinkKind {
+    /// From a bidder to a gateway.
+    Bidder,
+    /// From an administrator to its control node.
+    Admin,
+    /// From a worker to its control node.
+    Feed,
+    /// Between control nodes, outside the log.
+    Control,
+    /// Between control nodes, for the log.
+    Log,
+    /// Between different operators' workers, for books, seals and results.
+    Counterpart,
+    /// Between different operators' workers, for the computation.
+    Joint,
+    /// Between one operator's workers.
+    Sibling,
+}
+
+impl LinkKind {
+    pub const ALL: [Self; 8] = [
+        Self::Bidder,
+        Self::Admin,
+        Self::Feed,
+        Self::Control,
+        Self::Log,
+        Self::Counterpart,
+        Self::Joint,
+        Self::Sibling,
+    ];
+
+    /// Its name in TLS's application-layer protocol negotiation (ALPN, RFC 7301).
+    pub fn alpn(self) -> &'static str {
+        match self {
+            Self::Bidder => "bulkhead-bidder/1",
+            Self::Admin => "bulkhead-admin/1",
+            Self::Feed => "bulkhead-feed/1",
+            Self::Control => "bulkhead-control/1",
+            Self::Log => "bulkhead-log/1",
+            Self::Counterpart => "bulkhead-counterpart/1",
+            Self::Joint => "bulkhead-joint/1",
+            Self::Sibling => "bulkhead-sibling/1",
+        }
+    }
+}
+
+/// What a link may be used for, and how much memory its peer may cost.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Limits {
+    pub kind: LinkKind,
     /// The largest frame that we take from the peer. A larger one ends the connection.
     pub frame_bytes: usize,
     /// How much may wait to be written to the peer. An empty queue takes a frame of any size.
     pub queue_bytes: usize,
+}
+
+impl Limits {
+    /// Decodes a peer's frame, unless it would swell far beyond the largest frame that the peer may send.
+    pub fn decode<T: DeserializeOwned>(&self, frame: &[u8]) -> Result<T, codec::Malformed> {
+        codec::decode_within(frame, DECODED_FRAMES_MAX * self.frame_bytes)
+    }
 }
 
 /// A connection. It lasts until it breaks or its receiver is dropped.
@@ -90,9 +152,19 @@ impl Incoming {
         &self.connection.peer
     }
 
+    /// What the caller says that it comes for.
+    pub fn kind(&self) -> LinkKind {
+        self.connection.kind
+    }
+
+    /// If the caller came for another kind of link, the link is over before it has carried anything.
     pub fn admit(self, limits: Limits) -> Link {
-        let Self { host, connection: Connection { peer, reader, mut writer } } = self;
+        let Self { host, connection: Connection { peer, kind, reader, mut writer } } = self;
         let sender = Sender::new(limits.queue_bytes);
+        let ended = kind != limits.kind;
+        if ended {
+            sender.close();
+        }
         let (outbox, clock) = (sender.clone(), host.clone());
         host.spawn(async move {
             tokio::select! {
@@ -104,7 +176,7 @@ impl Incoming {
         })
         .detach();
         let receiver =
-            Receiver { reader, frame_bytes_max: limits.frame_bytes, sender: sender.clone(), ended: false };
+            Receiver { reader, frame_bytes_max: limits.frame_bytes, sender: sender.clone(), ended };
         Link { peer, sender, receiver }
     }
 }
@@ -123,7 +195,7 @@ impl Host {
         peer: &PublicKey,
         limits: Limits,
     ) -> io::Result<Link> {
-        let connection = self.backends().network.connect(address, key, peer).await?;
+        let connection = self.backends().network.connect(address, key, peer, limits.kind).await?;
         Ok(Incoming { host: self.clone(), connection }.admit(limits))
     }
 }

@@ -1,10 +1,10 @@
 //! Hosts on this machine: real sockets, real files and real threads.
 
-use bulkhead_host::{Dial, Event, Host, Limits, Runtime, Threads};
+use bulkhead_host::{Dial, Event, Host, Limits, LinkKind, Runtime, Threads};
 use bulkhead_primitives::SecretKey;
 use bytes::Bytes;
 
-const LIMITS: Limits = Limits { frame_bytes: 8 << 20, queue_bytes: 64 << 20 };
+const LIMITS: Limits = Limits { kind: LinkKind::Joint, frame_bytes: 8 << 20, queue_bytes: 64 << 20 };
 
 fn key(number: u8) -> SecretKey {
     SecretKey::from_seed(&[number; 32])
@@ -49,6 +49,23 @@ fn a_listener_with_another_key_is_refused() {
         tokio::select! {
             link = host.connect(&address, &client, expected.public(), LIMITS) => assert!(link.is_err()),
             _ = listener.accept() => panic!("the handshake finished"),
+        }
+    });
+}
+
+#[test]
+fn a_link_of_one_kind_carries_nothing_to_one_who_expects_another() {
+    on_a_host(async |host| {
+        let server = key(0);
+        let mut listener = host.listen("127.0.0.1:0", &server).await.unwrap();
+        let address = listener.address();
+        for kind in LinkKind::ALL {
+            let connecting = host.connect(&address, &server, server.public(), Limits { kind, ..LIMITS });
+            let (near, far) = tokio::join!(connecting, listener.accept());
+            let near = near.unwrap();
+            near.sender.send("hello".into());
+            assert_eq!(far.kind(), kind);
+            assert_eq!(far.admit(LIMITS).receiver.recv().await.is_some(), kind == LIMITS.kind);
         }
     });
 }

@@ -2,7 +2,7 @@
 //!
 //!     cargo run --release -p bulkhead-joint --example round -- --help
 
-use bulkhead_host::{Event, Host, Limits, Mesh, Runtime, Task, Threads};
+use bulkhead_host::{Event, Host, Limits, LinkKind, Mesh, Runtime, Task, Threads};
 use bulkhead_joint::{Computation, Config, MAX_FRAME_BYTES, Sink, Stream};
 use bulkhead_primitives::{Committee, Digest, OperatorId, Roster, SecretKey, Window, codec};
 use bulkhead_sharing::{Evidence, Joint, PadBook, Seeds, Shape};
@@ -19,7 +19,8 @@ use std::{
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const LIMITS: Limits = Limits { frame_bytes: MAX_FRAME_BYTES + 16, queue_bytes: 64 << 20 };
+const LIMITS: Limits =
+    Limits { kind: LinkKind::Joint, frame_bytes: MAX_FRAME_BYTES + 16, queue_bytes: 64 << 20 };
 
 #[derive(Parser)]
 struct Arguments {

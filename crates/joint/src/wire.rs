@@ -2,7 +2,10 @@
 //!
 //! A frame is the message in postcard, followed by its bulk, if it has any, so that bulk is never copied in.
 
-use bulkhead_primitives::{Committee, OperatorId, Shard, Signature, Signed, codec::Malformed};
+use bulkhead_primitives::{
+    Committee, OperatorId, Shard, Signature, Signed,
+    codec::{self, Malformed},
+};
 use bulkhead_sharing::{
     Shape,
     opening::VectorName,
@@ -85,14 +88,14 @@ impl Message {
             } => &bulk[..],
             _ => &[],
         };
-        [prefix, &bulkhead_primitives::codec::encode(self), bulk].concat().into()
+        [prefix, &codec::encode(self), bulk].concat().into()
     }
 
     pub fn decode(frame: Bytes) -> Result<Self, Malformed> {
         if frame.len() > MAX_FRAME_BYTES {
             return Err(Malformed);
         }
-        let (mut message, rest) = postcard::take_from_bytes::<Self>(&frame).map_err(|_| Malformed)?;
+        let (mut message, rest) = codec::decode_start_within::<Self>(&frame, MAX_FRAME_BYTES)?;
         match message.bulk_mut() {
             Some(bulk) => *bulk = frame.slice_ref(rest),
             None if rest.is_empty() => {}

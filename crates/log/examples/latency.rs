@@ -6,7 +6,7 @@
 //!     cargo run --release -p bulkhead-log --example latency -- [TRIALS] [ONE_WAY_MS]
 
 use bulkhead_host::{
-    Host, Mesh, Runtime, Threads,
+    Host, LinkKind, Mesh, Runtime, Threads,
     backend::{Acceptor, Attempt, Backends, Connection, Network, Writer},
 };
 use bulkhead_log::{Config, LIMITS, Log, Timing, View};
@@ -45,10 +45,11 @@ impl Network for Lagging {
         address: &'a str,
         key: &'a SecretKey,
         peer: &'a PublicKey,
+        kind: LinkKind,
     ) -> Attempt<'a, Connection> {
         Box::pin(async move {
-            let Connection { peer, reader, mut writer } =
-                self.host.backends().network.connect(address, key, peer).await?;
+            let Connection { peer, kind, reader, mut writer } =
+                self.host.backends().network.connect(address, key, peer, kind).await?;
             let (held, mut queue) = mpsc::unbounded_channel::<(Instant, Vec<Bytes>)>();
             let forward = async move {
                 while let Some((due, frames)) = queue.recv().await {
@@ -59,7 +60,7 @@ impl Network for Lagging {
                 }
             };
             self.host.spawn(forward).detach();
-            Ok(Connection { peer, reader, writer: Box::new(LaggingWriter(self.clone(), held)) })
+            Ok(Connection { peer, kind, reader, writer: Box::new(LaggingWriter(self.clone(), held)) })
         })
     }
 }

@@ -1,13 +1,14 @@
 //! What the operators' logs say to each other. Any message may be lost, repeated or reordered.
 
 use crate::{BLOCK_BYTES_MAX, Block, Final, Place, View};
-use bulkhead_host::Limits;
+use bulkhead_host::{Limits, LinkKind};
 use bulkhead_primitives::Time;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
-pub const LIMITS: Limits = Limits { frame_bytes: 2 * BLOCK_BYTES_MAX, queue_bytes: 8 * BLOCK_BYTES_MAX };
+pub const LIMITS: Limits =
+    Limits { kind: LinkKind::Log, frame_bytes: 2 * BLOCK_BYTES_MAX, queue_bytes: 8 * BLOCK_BYTES_MAX };
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {

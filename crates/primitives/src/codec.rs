@@ -3,8 +3,12 @@
 //! Hashes and signatures are always taken over a value's own re-encoding, never over the bytes that it
 //! arrived in, so two spellings of one value cannot pass for two values.
 
+mod metered;
+
 use bytes::Bytes;
+use metered::Metered;
 use serde::{Serialize, de::DeserializeOwned};
+use std::cell::Cell;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 #[error("the bytes are not a well-formed message")]
@@ -18,7 +22,8 @@ pub(crate) fn append<T: Serialize + ?Sized>(to: Vec<u8>, value: &T) -> Vec<u8> {
     postcard::to_extend(value, to).expect("every sequence that we encode knows its length")
 }
 
-/// Decodes exactly one value. What it allocates is bounded by a multiple of the input's length.
+/// Decodes exactly one value. It may take 32 times the input's length in memory, so whatever is large and comes from
+/// another party goes through [`decode_within`] instead.
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
     match postcard::take_from_bytes(bytes) {
         Ok((value, [])) => Ok(value),
@@ -29,6 +34,26 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
 /// Decodes the value that the bytes start with, and gives the rest.
 pub fn decode_start<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8]), Malformed> {
     postcard::take_from_bytes(bytes).map_err(|_| Malformed)
+}
+
+/// Decodes exactly one value, unless the elements of its lists and maps would take more than `list_bytes_max` of memory.
+pub fn decode_within<T: DeserializeOwned>(bytes: &[u8], list_bytes_max: usize) -> Result<T, Malformed> {
+    match decode_start_within(bytes, list_bytes_max)? {
+        (value, []) => Ok(value),
+        _ => Err(Malformed),
+    }
+}
+
+/// The same for the value that the bytes start with. It also gives the rest.
+pub fn decode_start_within<T: DeserializeOwned>(
+    bytes: &[u8],
+    list_bytes_max: usize,
+) -> Result<(T, &[u8]), Malformed> {
+    let mut from = postcard::Deserializer::from_bytes(bytes);
+    let left_bytes = Cell::new(list_bytes_max);
+    let value = T::deserialize(Metered::new(&mut from, &left_bytes)).map_err(|_| Malformed)?;
+    let rest = from.finalize().map_err(|_| Malformed)?;
+    Ok((value, rest))
 }
 
 /// Serde for byte arrays: hex for people, one block of bytes for machines.
@@ -73,6 +98,35 @@ mod tests {
     fn trailing_bytes_are_malformed() {
         assert_eq!(decode::<u8>(&[7]), Ok(7));
         assert_eq!(decode::<u8>(&[7, 0]), Err(Malformed));
+    }
+
+    #[derive(Debug, PartialEq, Serialize, serde::Deserialize)]
+    enum Nest {
+        Unit,
+        Newtype(Box<Option<Vec<u64>>>),
+        Tuple(u8, Vec<u64>),
+        Struct { map: std::collections::BTreeMap<u32, Vec<u64>>, array: [u64; 4], text: String },
+    }
+
+    #[test]
+    fn a_budget_counts_exactly_the_elements_of_lists_and_maps_however_deep() {
+        let map = [(7, vec![0; 10])].into();
+        for (value, bytes) in [
+            (Nest::Unit, 0),
+            (Nest::Newtype(Box::new(Some(vec![0; 10]))), 80),
+            (Nest::Tuple(1, vec![0; 10]), 80),
+            (Nest::Struct { map, array: [1; 4], text: "free".into() }, 4 + size_of::<Vec<u64>>() + 80),
+        ] {
+            let list = vec![value];
+            let needed = size_of::<Nest>() + bytes;
+            assert_eq!(decode_within::<Vec<Nest>>(&encode(&list), needed - 1), Err(Malformed));
+            assert_eq!(decode_within(&encode(&list), needed), Ok(list));
+        }
+    }
+
+    #[test]
+    fn elements_that_take_no_room_are_not_counted_out_for_ever() {
+        assert_eq!(decode_within::<Vec<()>>(&encode(&(u64::MAX >> 8)), 1 << 10), Err(Malformed));
     }
 
     #[test]

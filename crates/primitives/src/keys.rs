@@ -17,7 +17,7 @@ const NAMESPACE: &[u8] = b"bulkhead";
 const SMALLEST_WIDE_BATCH: usize = 6;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
-#[error("not an Ed25519 public key")]
+#[error("not an Ed25519 public key, or one of small order, for which anybody can sign")]
 pub struct BadKey;
 
 /// An identity. It cannot be printed or serialised by accident, and is zeroed when its last clone drops.
@@ -63,7 +63,17 @@ impl SecretKey {
 pub struct PublicKey(Arc<VerifyingKey>);
 
 impl PublicKey {
+    /// Every key comes in through here: from a file, a motion or a handshake.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, BadKey> {
+        let key = Self::of_any_order(bytes)?;
+        // ZIP-215 accepts a signature of zeros on any message under such a key, so anybody could bid as its party.
+        if has_small_order(key.to_bytes()) {
+            return Err(BadKey);
+        }
+        Ok(key)
+    }
+
+    fn of_any_order(bytes: &[u8]) -> Result<Self, BadKey> {
         VerifyingKey::decode(Copying(bytes)).map(|key| Self(Arc::new(key))).map_err(|_| BadKey)
     }
 
@@ -77,6 +87,23 @@ impl PublicKey {
     pub fn verify(&self, digest: &Digest, signature: &Signature) -> bool {
         self.0.verify(NAMESPACE, &digest.0, &signature.parse())
     }
+}
+
+/// Compares bytes, since decompressing each key of a large motion would be work that a cheater could order.
+fn has_small_order(mut point: [u8; 32]) -> bool {
+    // The y of the points of order 4, 1, 2, 8 and 8, and the first two again with p added.
+    const SMALL_ORDER_YS: [&str; 7] = [
+        "0000000000000000000000000000000000000000000000000000000000000000",
+        "0100000000000000000000000000000000000000000000000000000000000000",
+        "ecffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+        "26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc05",
+        "c7176a703d4dd84fba3c0b760d10670f2a2053fa2c39ccc64ec7fd7792ac037a",
+        "edffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+        "eeffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+    ];
+    // The top bit is the sign of x.
+    point[31] &= 0x7f;
+    SMALL_ORDER_YS.contains(&hex::encode(point).as_str())
 }
 
 impl fmt::Display for PublicKey {
@@ -199,7 +226,7 @@ mod tests {
     /// some batches, so operators would disagree on whether a sheet is signed.
     #[test]
     fn a_signature_of_small_order_gets_one_verdict_alone_and_in_every_batch() {
-        let key: PublicKey = format!("ec{}7f", "ff".repeat(30)).parse().unwrap();
+        let key = PublicKey::of_any_order(&hex::decode(format!("ec{}7f", "ff".repeat(30))).unwrap()).unwrap();
         let (honest, signature) = (SecretKey::from_seed(&[1; 32]), Signature([0; 64]));
         let alone = key.verify(&Digest::ZERO, &signature);
         let mut claims =
@@ -231,7 +258,7 @@ mod tests {
         let (honest, mut held) = (SecretKey::from_seed(&[1; 32]), 0);
         for (key, commitment) in points.iter().flat_map(|key| points.iter().map(move |other| (key, other))) {
             for scalar in [&ys[0], &ys[1], &order] {
-                let key = PublicKey::from_bytes(key).unwrap();
+                let key = PublicKey::of_any_order(key).unwrap();
                 let signature = Signature([&commitment[..], scalar].concat().try_into().unwrap());
                 let claims = [
                     (honest.public(), Digest::ZERO, honest.sign(&Digest::ZERO)),
@@ -246,6 +273,19 @@ mod tests {
             }
         }
         assert_eq!(held, 14 * 14, "ZIP-215 accepts just these");
+
+        for bytes in &points {
+            let key = PublicKey::of_any_order(bytes).unwrap();
+            let anybody_can_sign = key.verify(&Digest::ZERO, &Signature([0; 64]));
+            assert_eq!(PublicKey::from_bytes(bytes).is_err(), anybody_can_sign);
+        }
+    }
+
+    #[test]
+    fn a_key_of_small_order_is_refused_as_text_and_on_the_wire() {
+        let key = PublicKey::of_any_order(&[0; 32]).unwrap();
+        assert_eq!(key.to_string().parse::<PublicKey>(), Err(BadKey));
+        assert_eq!(codec::decode::<PublicKey>(&codec::encode(&key)), Err(codec::Malformed));
     }
 
     #[test]

@@ -66,6 +66,9 @@ pub enum Interest {
     These(Vec<AuctionId>),
 }
 
+/// The most memory that the lists in one reply may take: enough for a million results, or two million auctions.
+pub const REPLY_LIST_BYTES_MAX: usize = 128 << 20;
+
 /// Holds pad keys, so it cannot be printed.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reply {

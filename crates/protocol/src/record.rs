@@ -4,12 +4,13 @@
 //! operator that has fallen behind adopts it in place of computing.
 
 use crate::{
+    bidder::REPLY_LIST_BYTES_MAX,
     ledger::Ledger,
     results::{AuctionResult, Publication, results_tree},
     seal::{Extent, Seal, agreed_set_digest},
     sheet::{Sheet, SheetId},
 };
-use bulkhead_primitives::{Digest, Shard, Signed, verify_together};
+use bulkhead_primitives::{Digest, Shard, Signed, codec, verify_together};
 use bytes::Bytes;
 use rand_core::CryptoRng;
 use serde::{Deserialize, Serialize};
@@ -70,6 +71,12 @@ pub enum Flaw {
 }
 
 impl Record {
+    /// Decodes a copy that may come from a cheater. Sheets take at most four times their length, and the rest of the
+    /// budget is for the results.
+    pub fn decode(bytes: &[u8]) -> Result<Self, codec::Malformed> {
+        codec::decode_within(bytes, bytes.len().saturating_mul(4).saturating_add(REPLY_LIST_BYTES_MAX))
+    }
+
     pub fn shard(&self) -> Shard {
         self.publication.cleared.shard
     }

@@ -4,6 +4,7 @@ use crate::{
     executor::{Executor, Process},
     pipe,
 };
+use bulkhead_host::LinkKind;
 use bulkhead_host::backend::{Acceptor, Attempt, Connection, Network};
 use bulkhead_primitives::{PublicKey, SecretKey};
 use futures::{StreamExt, channel::mpsc};
@@ -150,6 +151,7 @@ impl Network for Port {
         address: &'a str,
         key: &'a SecretKey,
         peer: &'a PublicKey,
+        kind: LinkKind,
     ) -> Attempt<'a, Connection> {
         Box::pin(async move {
             let executor = &self.wires.executor;
@@ -164,7 +166,7 @@ impl Network for Port {
             if listening.key != *peer {
                 return Err(ErrorKind::PermissionDenied.into());
             }
-            let (ours, theirs) = pipe::pair((self, key.public()), (&listening.port, peer));
+            let (ours, theirs) = pipe::pair((self, key.public()), (&listening.port, peer), kind);
             listening.arrivals.unbounded_send(theirs).map_err(|_| ErrorKind::ConnectionRefused)?;
             Ok(ours)
         })

@@ -1,6 +1,7 @@
 //! A connection: one pipe each way, in which frames wait for their time.
 
 use crate::{Weather, executor::Timer, network::Port};
+use bulkhead_host::LinkKind;
 use bulkhead_host::backend::{Attempt, Connection, Reader, Writer};
 use bulkhead_primitives::PublicKey;
 use bytes::Bytes;
@@ -46,10 +47,11 @@ impl Pipe {
     }
 }
 
-pub fn pair(a: (&Port, &PublicKey), b: (&Port, &PublicKey)) -> (Connection, Connection) {
+pub fn pair(a: (&Port, &PublicKey), b: (&Port, &PublicKey), kind: LinkKind) -> (Connection, Connection) {
     let end =
         |port: &Port, (far, peer): (&Port, &PublicKey), inward: &Arc<Pipe>, outward: &Arc<Pipe>| Connection {
             peer: peer.clone(),
+            kind,
             reader: Box::new(Inward { port: port.clone(), pipe: inward.clone(), timer: None }),
             writer: Box::new(Outward {
                 port: port.clone(),

@@ -1,6 +1,6 @@
 //! Links, meshes and tasks in the simulated world.
 
-use bulkhead_host::{Dial, Event, Host, Limits, Mesh, commonware::Context};
+use bulkhead_host::{Dial, Event, Host, Limits, LinkKind, Mesh, commonware::Context};
 use bulkhead_primitives::{OperatorId, SecretKey};
 use bulkhead_simulator::{Simulation, Weather, World};
 use bytes::Bytes;
@@ -8,7 +8,7 @@ use commonware_runtime::{Spawner, Supervisor};
 use futures::{StreamExt, channel::mpsc};
 use std::time::Duration;
 
-const LIMITS: Limits = Limits { frame_bytes: 100, queue_bytes: 10_000 };
+const LIMITS: Limits = Limits { kind: LinkKind::Control, frame_bytes: 100, queue_bytes: 10_000 };
 const SECOND: Duration = Duration::from_secs(1);
 
 fn key(number: u8) -> SecretKey {

@@ -6,7 +6,7 @@
 //! and only what needs the log waits.
 
 use crate::{Config, Error, latest::Latest, shard, view::View, worker::Worker};
-use bulkhead_host::{Host, Limits, Link, Task};
+use bulkhead_host::{Host, Limits, Link, LinkKind, Task};
 use bulkhead_primitives::{DeploymentId, Digest, SecretKey, codec};
 use bulkhead_protocol::{
     feed::{Feed, Report, Served},
@@ -17,7 +17,7 @@ use rand::RngExt;
 use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
 use tokio::sync::mpsc;
 
-const LIMITS: Limits = Limits { frame_bytes: 1 << 30, queue_bytes: 4 << 20 };
+const LIMITS: Limits = Limits { kind: LinkKind::Feed, frame_bytes: 1 << 30, queue_bytes: 4 << 20 };
 const REDIAL: Duration = Duration::from_millis(50);
 /// How long to wait for the next frame before giving the link up.
 const SILENCE: Duration = Duration::from_secs(5);

@@ -1,15 +1,20 @@
 //! What workers send each other. Bidders' and control nodes' messages are in `bulkhead_protocol`.
 
-use bulkhead_host::Limits;
+use bulkhead_host::{Limits, LinkKind};
 use bulkhead_primitives::{DeploymentId, Party, Signed, Window, codec};
 use bulkhead_protocol::{bidder::MAX_REQUEST_BYTES, record::Piece, results::Cleared};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-pub const COUNTERPART_LIMITS: Limits = Limits { frame_bytes: 4 << 20, queue_bytes: 16 << 20 };
-pub const JOINT_LIMITS: Limits =
-    Limits { frame_bytes: bulkhead_joint::MAX_FRAME_BYTES + 64, queue_bytes: 64 << 20 };
-pub const SIBLING_LIMITS: Limits = Limits { frame_bytes: 64 * MAX_REQUEST_BYTES, queue_bytes: 64 << 20 };
+pub const COUNTERPART_LIMITS: Limits =
+    Limits { kind: LinkKind::Counterpart, frame_bytes: 4 << 20, queue_bytes: 16 << 20 };
+pub const JOINT_LIMITS: Limits = Limits {
+    kind: LinkKind::Joint,
+    frame_bytes: bulkhead_joint::MAX_FRAME_BYTES + 64,
+    queue_bytes: 64 << 20,
+};
+pub const SIBLING_LIMITS: Limits =
+    Limits { kind: LinkKind::Sibling, frame_bytes: 64 * MAX_REQUEST_BYTES, queue_bytes: 64 << 20 };
 
 /// The first frame on a link from another worker.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,6 +28,17 @@ pub enum Greeting {
     Sibling,
     /// From a sibling that served this shard before, and offers its journals.
     Bequest { deployment: DeploymentId, index: u16 },
+}
+
+impl Greeting {
+    /// The only kind of link that may start with it.
+    pub fn kind(self) -> LinkKind {
+        match self {
+            Self::Counterpart { .. } => LinkKind::Counterpart,
+            Self::Joint { .. } => LinkKind::Joint,
+            Self::Sibling | Self::Bequest { .. } => LinkKind::Sibling,
+        }
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

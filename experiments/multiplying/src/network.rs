@@ -1,13 +1,13 @@
 //! Mailboxes over the product's TLS links. Nothing is lost on loopback, so nothing is asked for again.
 
-use bulkhead_host::{Event, Host, Limits, Mesh, Task};
+use bulkhead_host::{LinkKind, Event, Host, Limits, Mesh, Task};
 use bulkhead_primitives::{OperatorId, Roster, SecretKey, codec};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use std::{collections::HashMap, sync::Arc, time::Duration};
 use tokio::sync::Notify;
 
-const LIMITS: Limits = Limits { frame_bytes: 1 << 20, queue_bytes: 1 << 30 };
+const LIMITS: Limits = Limits { kind: LinkKind::Joint, frame_bytes: 1 << 20, queue_bytes: 1 << 30 };
 
 /// Names one exchange: the round, the stream, what kind it is, and which one.
 pub type Topic = (u64, u8, u8, u32);

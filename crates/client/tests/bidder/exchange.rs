@@ -3,7 +3,7 @@
 use bulkhead_client::{Admin, Client, Config, Ending, Fate, Focus, Order};
 use bulkhead_engine::Engine;
 use bulkhead_host::{
-    Host,
+    Host, LinkKind,
     backend::{Acceptor, Attempt, Backends, Connection, Network, Reader},
 };
 use bulkhead_primitives::{Committee, OperatorId, Party, PublicKey, SecretKey, Window, codec};
@@ -156,9 +156,10 @@ impl Network for Lying {
         address: &'a str,
         key: &'a SecretKey,
         peer: &'a PublicKey,
+        kind: LinkKind,
     ) -> Attempt<'a, Connection> {
         Box::pin(async move {
-            let connection = self.network.connect(address, key, peer).await?;
+            let connection = self.network.connect(address, key, peer, kind).await?;
             let from = Committee::Seven.operators().find(|it| operator_key(*it).public() == peer).unwrap();
             let reader = Box::new(Misheard { reader: connection.reader, from, lie: self.lie.clone() });
             Ok(Connection { reader, ..connection })

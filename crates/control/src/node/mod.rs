@@ -29,6 +29,10 @@ use rejoining::Rejoin;
 use std::{collections::BTreeMap, convert::Infallible, time::Duration};
 use workers::Workers;
 
+/// Each change has our workers look names up and dial anew. An honest peer makes one when it moves shards.
+const ROUTE_CHANGES_MAX: usize = 4;
+const ROUTE_CHANGES_PERIOD: Duration = Duration::from_secs(1);
+
 pub(crate) struct Node {
     seat: Seat,
     vault: Vault,
@@ -43,6 +47,8 @@ pub(crate) struct Node {
     series: BTreeMap<DeploymentId, Series>,
     /// What each peer last said of its deployments, and when.
     standings: BTreeMap<OperatorId, (Time, Vec<Standing>)>,
+    /// How often each peer has changed its workers' addresses.
+    route_changes: Ration<OperatorId>,
     /// The time spent reading results for each peer.
     reading: Ration<OperatorId>,
     /// Reads of the log for the administrator.
@@ -88,6 +94,7 @@ impl Node {
             workers: Workers::new(&seat, &vault.contents.layout),
             genesis: founded.genesis,
             standings: BTreeMap::new(),
+            route_changes: Ration::new(ROUTE_CHANGES_PERIOD),
             reading: Ration::new(publishing::READING_PERIOD),
             readers: Vec::new(),
             seat,
@@ -197,6 +204,12 @@ impl Node {
     }
 
     fn hear_standing(&mut self, from: OperatorId, standings: Vec<Standing>) {
+        let known = self.standings.get(&from).map_or(&[][..], |(_, known)| known);
+        let has_new_routes = !known.iter().map(|it| &it.routes).eq(standings.iter().map(|it| &it.routes));
+        if has_new_routes && !self.route_changes.take(self.seat.host.now(), from, 1, ROUTE_CHANGES_MAX) {
+            // As good as lost. An honest peer says it again with its next pulse.
+            return;
+        }
         let old = self.standings.remove(&from).unwrap_or_default().1;
         for (index, (deployment, standing)) in self.ledger.deployments().iter().zip(&standings).enumerate() {
             if standing.unpublished > self.unpublished(deployment) {

@@ -1,8 +1,9 @@
 //! Seven control nodes in the simulator, each with stand-ins for its workers.
 
-use crate::stand_in::{self, LIMITS, Told};
+use crate::stand_in::{self, Told};
 use bulkhead_control::{Config, Error};
 use bulkhead_engine::Engine;
+use bulkhead_host::{Limits, LinkKind};
 use bulkhead_primitives::{Digest, OperatorId, SecretKey, Window, codec};
 use bulkhead_protocol::{
     admin::{Phase, Reply, Request, Status},
@@ -24,6 +25,7 @@ use tokio::sync::watch;
 
 pub const ALL: [u8; 7] = [0, 1, 2, 3, 4, 5, 6];
 pub const SHARDS: u16 = 2;
+const LIMITS: Limits = Limits { kind: LinkKind::Admin, ..stand_in::LIMITS };
 
 const SOURCE: &str = "
 committee 7 tolerating 2;

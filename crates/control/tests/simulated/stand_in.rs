@@ -1,6 +1,6 @@
 //! A stand-in for a worker. It follows the feed, and forges the seals and results that a real one would earn.
 
-use bulkhead_host::{Host, Limits, Sender};
+use bulkhead_host::{Host, Limits, LinkKind, Sender};
 use bulkhead_primitives::{Certificate, Digest, Epoch, OperatorId, Shard, Window, codec};
 use bulkhead_protocol::{
     feed::{Counters, Feed, Report, Served},
@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use rand::RngExt;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-pub const LIMITS: Limits = Limits { frame_bytes: 1 << 24, queue_bytes: 1 << 24 };
+pub const LIMITS: Limits = Limits { kind: LinkKind::Feed, frame_bytes: 1 << 24, queue_bytes: 1 << 24 };
 
 /// All that one process has been told.
 #[derive(Default)]
@@ -24,6 +24,7 @@ pub struct Told {
     /// Its shards of deployment 0, and whether each was fresh.
     pub shards: BTreeMap<u16, bool>,
     pub routes: BTreeMap<OperatorId, Vec<String>>,
+    pub routes_told: usize,
     pub heads: BTreeMap<Window, Head>,
     closed: Option<Window>,
 }
@@ -62,7 +63,10 @@ impl Told {
             Feed::Entry(entry) => self.ledger.as_mut().unwrap().replay(&entry).unwrap(),
             Feed::Seeds { epoch, seeds } => drop(self.seeds.insert(epoch, codec::decode(&seeds).unwrap())),
             Feed::Erase { before } => (self.seeds, self.kept_from) = (self.seeds.split_off(&before), before),
-            Feed::Routes { operator, workers, .. } => drop(self.routes.insert(operator, workers)),
+            Feed::Routes { operator, workers, .. } => {
+                self.routes.insert(operator, workers);
+                self.routes_told += 1;
+            }
             Feed::Assign { index, served, .. } => {
                 _ = self.shards.entry(index).or_insert(served == Served::Never)
             }

@@ -2,8 +2,10 @@ use crate::{
     cluster::{ALL, Cluster, worker_address},
     simulate,
 };
-use bulkhead_primitives::OperatorId;
-use bulkhead_protocol::admin::Request;
+use bulkhead_control::message::{Greeting, LIMITS, Message, Standing};
+use bulkhead_primitives::{OperatorId, Window, codec};
+use bulkhead_protocol::{admin::Request, fixtures::operator_key};
+use std::time::Duration;
 
 fn loads(cluster: &Cluster, operator: u8) -> [usize; 2] {
     [0, 1].map(|worker| cluster.told(operator, worker, |told| told.shards.len()))
@@ -54,5 +56,35 @@ fn when_all_operators_add_a_worker_at_once_all_get_to_move() {
         cluster.start().await;
         ALL.into_iter().for_each(|operator| cluster.boot_worker(operator, 1));
         cluster.until(|| ALL.into_iter().all(|operator| loads(cluster, operator) == [1, 1])).await;
+    });
+}
+
+#[test]
+fn a_cheater_that_announces_ever_new_addresses_has_few_passed_on_and_its_last_is_heard() {
+    simulate(1, async |cluster| {
+        cluster.start().await;
+        let cheater = OperatorId(6);
+        let host = cluster.control(6).boot();
+        let victim = operator_key(OperatorId(0));
+        let link = host.connect("c0:1", &operator_key(cheater), victim.public(), LIMITS).await.unwrap();
+        link.sender.send(codec::encode(&Greeting::Control));
+        let announce = |name: &str| {
+            let routes = vec![name.to_owned(); 2];
+            let standing = Standing { unpublished: Window::first(0), routes, serving: vec![true; 2] };
+            link.sender.send(codec::encode(&Message::Standing(vec![standing])));
+        };
+
+        cluster.pass(1).await;
+        let before = cluster.told(0, 0, |told| told.routes_told);
+        for number in 0..1_000 {
+            announce(&format!("w{number}.invalid:1"));
+            host.sleep(Duration::from_millis(10)).await;
+        }
+        let passed_on = cluster.told(0, 0, |told| told.routes_told) - before;
+        assert!(passed_on <= 50, "{passed_on} in ten seconds");
+
+        cluster.pass(1).await;
+        announce("last:1");
+        cluster.until(|| cluster.told(0, 0, |told| told.routes[&cheater][0] == "last:1")).await;
     });
 }

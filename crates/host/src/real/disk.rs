@@ -2,6 +2,7 @@
 
 use crate::backend::{Attempt, Disk, File};
 use bytes::Bytes;
+use rustix::io::Errno;
 use std::{
     fs::{self, TryLockError},
     io,
@@ -10,47 +11,55 @@ use std::{
     sync::Arc,
     time::Duration,
 };
+use tokio::runtime::Handle;
 
-pub struct Folder(Option<PathBuf>);
+/// The threads on which calls to the disk block. Nothing else runs on them, so no flush waits behind other work.
+#[derive(Clone)]
+pub struct DiskThreads(pub Handle);
 
-fn blocking<'a, T: Send + 'static>(call: impl FnOnce() -> io::Result<T> + Send + 'static) -> Attempt<'a, T> {
-    Box::pin(async { tokio::task::spawn_blocking(call).await? })
+impl DiskThreads {
+    fn run<'a, T: Send + 'static>(
+        &self,
+        call: impl FnOnce() -> io::Result<T> + Send + 'static,
+    ) -> Attempt<'a, T> {
+        let threads = self.0.clone();
+        Box::pin(async move { threads.spawn_blocking(call).await? })
+    }
+}
+
+pub struct Folder {
+    pub root: Option<PathBuf>,
+    pub threads: DiskThreads,
 }
 
 impl Folder {
-    pub fn new(root: Option<PathBuf>) -> Self {
-        Self(root)
-    }
-
     fn at<T: Send + 'static>(
         &self,
         folder: &str,
         call: impl FnOnce(&Path) -> io::Result<T> + Send + 'static,
     ) -> Attempt<'_, T> {
-        let path = self.0.as_ref().map(|root| root.join(folder));
-        blocking(move || call(&std::path::absolute(path.ok_or(io::Error::other("this host has no disk"))?)?))
+        let path = self.root.as_ref().map(|root| root.join(folder));
+        self.threads
+            .run(move || call(&std::path::absolute(path.ok_or(io::Error::other("this host has no disk"))?)?))
     }
 }
 
 impl Disk for Folder {
     fn open<'a>(&'a self, folder: &'a str, name: &'a str) -> Attempt<'a, (Arc<dyn File>, u64)> {
         let name = name.to_owned();
+        let threads = self.threads.clone();
         self.at(folder, move |folder| {
             make_folder(folder)?;
             let path = folder.join(name);
-            let file = fs::File::options()
-                .read(true)
-                .write(true)
-                .create(true)
-                .truncate(false)
-                .mode(0o600)
-                .open(path)?;
+            let mut options = fs::File::options();
+            options.read(true).write(true).create(true).truncate(false).mode(0o600);
+            let file = with_descriptor(|| options.open(&path))?;
             lock(&file)?;
             // A process that was killed leaves writes that can be read, yet would not survive a power cut.
             file.sync_all()?;
             folder.ancestors().take(2).try_for_each(sync_folder)?;
             let length = file.metadata()?.len();
-            Ok((Arc::new(OpenFile(Arc::new(file))) as Arc<dyn File>, length))
+            Ok((Arc::new(OpenFile { file: Arc::new(file), threads }) as Arc<dyn File>, length))
         })
     }
 
@@ -58,7 +67,8 @@ impl Disk for Folder {
         let name = name.map(str::to_owned);
         self.at(folder, move |folder| match name {
             Some(name) => fs::remove_file(folder.join(name)).and_then(|()| sync_folder(folder)),
-            None => fs::remove_dir_all(folder).and_then(|()| folder.parent().map_or(Ok(()), sync_folder)),
+            None => with_descriptor(|| fs::remove_dir_all(folder))
+                .and_then(|()| folder.parent().map_or(Ok(()), sync_folder)),
         })
     }
 
@@ -71,6 +81,23 @@ impl Disk for Folder {
     }
 }
 
+/// Waits while the process or the machine is out of file descriptors. That passes, and a disk error stops the node.
+fn with_descriptor<T>(call: impl Fn() -> io::Result<T>) -> io::Result<T> {
+    let mut has_warned = false;
+    loop {
+        match call() {
+            Err(error) if matches!(Errno::from_io_error(&error), Some(Errno::MFILE | Errno::NFILE)) => {
+                if !has_warned {
+                    tracing::warn!(%error, "the disk waits for a file descriptor");
+                    has_warned = true;
+                }
+                std::thread::sleep(Duration::from_millis(20));
+            }
+            outcome => return outcome,
+        }
+    }
+}
+
 fn make_folder(folder: &Path) -> io::Result<()> {
     let Some(parent) = folder.parent().filter(|_| !folder.is_dir()) else { return Ok(()) };
     make_folder(parent)?;
@@ -79,12 +106,12 @@ fn make_folder(folder: &Path) -> io::Result<()> {
 }
 
 fn sync_folder(folder: &Path) -> io::Result<()> {
-    fs::File::open(folder)?.sync_all()
+    with_descriptor(|| fs::File::open(folder))?.sync_all()
 }
 
 fn entries(folder: &Path, wanted: fn(&fs::FileType) -> bool) -> io::Result<Vec<String>> {
     let mut names = Vec::new();
-    for entry in fs::read_dir(folder)? {
+    for entry in with_descriptor(|| fs::read_dir(folder))? {
         let entry = entry?;
         if wanted(&entry.file_type()?) {
             names.extend(entry.file_name().into_string());
@@ -106,32 +133,35 @@ fn lock(file: &fs::File) -> io::Result<()> {
     Err(io::Error::new(io::ErrorKind::ResourceBusy, "it is open already, in this process or another"))
 }
 
-struct OpenFile(Arc<fs::File>);
+struct OpenFile {
+    file: Arc<fs::File>,
+    threads: DiskThreads,
+}
 
 impl File for OpenFile {
     fn read(&self, offset: u64, length: usize) -> Attempt<'_, Vec<u8>> {
-        let file = self.0.clone();
-        blocking(move || {
+        let file = self.file.clone();
+        self.threads.run(move || {
             let mut bytes = vec![0; length];
             file.read_exact_at(&mut bytes, offset).map(|()| bytes)
         })
     }
 
     fn write(&self, offset: u64, bytes: Bytes, then_sync: bool) -> Attempt<'_, ()> {
-        let file = self.0.clone();
-        blocking(move || {
+        let file = self.file.clone();
+        self.threads.run(move || {
             file.write_all_at(&bytes, offset)?;
             if then_sync { file.sync_data() } else { Ok(()) }
         })
     }
 
     fn resize(&self, length: u64) -> Attempt<'_, ()> {
-        let file = self.0.clone();
-        blocking(move || file.set_len(length))
+        let file = self.file.clone();
+        self.threads.run(move || file.set_len(length))
     }
 
     fn sync(&self) -> Attempt<'_, ()> {
-        let file = self.0.clone();
-        blocking(move || file.sync_data())
+        let file = self.file.clone();
+        self.threads.run(move || file.sync_data())
     }
 }

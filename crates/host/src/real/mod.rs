@@ -1,14 +1,18 @@
 //! Hosts on this machine: its clock, its files, and TLS over TCP.
 
 mod disk;
+mod names;
 mod network;
 mod pool;
+mod sockets;
 mod stream;
 mod tls;
 
+pub use names::Resolver;
+
 use crate::{
     Host,
-    backend::{Backends, Disk, Pool, Scheduler, Sleep},
+    backend::{Backends, Pool, Scheduler, Sleep},
 };
 use bulkhead_primitives::Time;
 use futures::{FutureExt, future::BoxFuture};
@@ -20,13 +24,13 @@ use std::{
     any::Any,
     io,
     panic::{AssertUnwindSafe, resume_unwind},
-    path::Path,
+    path::{Path, PathBuf},
     sync::Arc,
     time::{Duration, SystemTime},
 };
 use tokio::{runtime, sync::Notify};
 
-/// How many threads each kind of task has. Disk calls block threads of their own.
+/// How many threads each kind of task has. The disk and name lookups each have threads of their own besides.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Threads {
     pub light: usize,
@@ -44,12 +48,21 @@ impl Default for Threads {
 /// A process's threads. Any number of hosts can share them. Dropping it stops all their tasks.
 pub struct Runtime {
     light: Option<runtime::Runtime>,
+    /// Only its pool of blocking threads is used.
+    disk: Option<runtime::Runtime>,
+    disk_threads: disk::DiskThreads,
     scheduler: Arc<Threaded>,
+    network: Arc<network::Tcp>,
 }
 
 impl Runtime {
     pub fn new(threads: Threads) -> io::Result<Self> {
-        raise_open_file_limit();
+        Self::with_resolver(threads, names::system_resolver())
+    }
+
+    /// The same, with host names looked up by `resolver`.
+    pub fn with_resolver(threads: Threads, resolver: Resolver) -> io::Result<Self> {
+        let descriptors = raise_open_file_limit();
         let light = runtime::Builder::new_multi_thread()
             .worker_threads(threads.light.max(1))
             .thread_name("light")
@@ -57,7 +70,16 @@ impl Runtime {
             .build()?;
         let heavy = HeavyPool::start(threads.heavy.max(1), light.handle())?;
         let scheduler = Threaded { light: light.handle().clone(), heavy, panic: Arc::default() };
-        Ok(Self { light: Some(light), scheduler: Arc::new(scheduler) })
+        let disk = runtime::Builder::new_current_thread().thread_name("disk").build()?;
+        let network =
+            network::Tcp { names: names::Names::new(resolver), sockets: sockets::Sockets::new(descriptors) };
+        Ok(Self {
+            light: Some(light),
+            disk_threads: disk::DiskThreads(disk.handle().clone()),
+            disk: Some(disk),
+            scheduler: Arc::new(scheduler),
+            network: Arc::new(network),
+        })
     }
 
     /// Has each heavy thread call `tidy` whenever it has run out of work for a while. Only the first is kept.
@@ -67,16 +89,17 @@ impl Runtime {
 
     /// A host that keeps its journals in `folder`, which is made when it is first needed.
     pub fn host(&self, folder: impl AsRef<Path>) -> Host {
-        self.host_on(Arc::new(disk::Folder::new(Some(folder.as_ref().into()))))
+        self.host_on(Some(folder.as_ref().into()))
     }
 
     /// A host on which every use of a journal fails.
     pub fn host_without_disk(&self) -> Host {
-        self.host_on(Arc::new(disk::Folder::new(None)))
+        self.host_on(None)
     }
 
-    fn host_on(&self, disk: Arc<dyn Disk>) -> Host {
-        Host::new(Backends { scheduler: self.scheduler.clone(), disk, network: Arc::new(network::Tcp) })
+    fn host_on(&self, root: Option<PathBuf>) -> Host {
+        let disk = Arc::new(disk::Folder { root, threads: self.disk_threads.clone() });
+        Host::new(Backends { scheduler: self.scheduler.clone(), disk, network: self.network.clone() })
     }
 
     /// Runs `main` on this thread, inside Tokio. If any task panics meanwhile, so does this call.
@@ -95,23 +118,27 @@ impl Runtime {
 impl Drop for Runtime {
     fn drop(&mut self) {
         self.scheduler.heavy.stop();
-        match self.light.take() {
-            // A task held the last reference, and cannot wait for its own thread to end.
-            Some(light) if runtime::Handle::try_current().is_ok() => light.shutdown_background(),
-            Some(light) => light.shutdown_timeout(Duration::from_secs(1)),
-            None => {}
+        for threads in [self.light.take(), self.disk.take()].into_iter().flatten() {
+            if runtime::Handle::try_current().is_ok() {
+                // A task held the last reference, and cannot wait for its own thread to end.
+                threads.shutdown_background();
+            } else {
+                threads.shutdown_timeout(Duration::from_secs(1));
+            }
         }
     }
 }
 
-/// A node has a link to every bidder, and the usual soft limit is 1,024 files.
-fn raise_open_file_limit() {
+/// A node has a link to every bidder, and the usual soft limit is 1,024 files. Returns the limit that now holds.
+fn raise_open_file_limit() -> usize {
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
     // macOS reports no maximum, and then refuses more than this.
     let current = maximum.or(Some(10_240));
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current, maximum }) {
         tracing::warn!(%error, "cannot raise the limit on open files");
     }
+    let limit = getrlimit(Resource::Nofile).current;
+    limit.and_then(|limit| limit.try_into().ok()).unwrap_or(usize::MAX)
 }
 
 struct Threaded {

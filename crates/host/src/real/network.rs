@@ -1,27 +1,32 @@
 //! Listening and connecting over TCP.
 
-use super::{stream, tls};
-use crate::backend::{Acceptor, Attempt, Connection, Network};
+use super::{
+    names::Names,
+    sockets::{Class, Duplex, HANDSHAKES_MAX, Sockets},
+    stream, tls,
+};
+use crate::{
+    LinkKind,
+    backend::{Acceptor, Attempt, Connection, Network},
+};
 use bulkhead_primitives::{PublicKey, SecretKey};
 use rustls::pki_types::ServerName;
 use socket2::{SockRef, TcpKeepalive};
 use std::{
-    collections::VecDeque,
     io,
     pin::Pin,
+    sync::Arc,
     task::{Context, Poll, ready},
     time::Duration,
 };
 use tokio::{
-    net::{TcpListener, TcpSocket, TcpStream, lookup_host},
-    task::{AbortHandle, JoinSet},
+    net::{TcpListener, TcpSocket, TcpStream},
+    task::JoinSet,
     time::{Sleep, sleep, timeout},
 };
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(10);
-/// A handshake is abandoned once so many more have begun, so stalling strangers cannot lock others out.
-const HANDSHAKES_MAX: usize = 4096;
 /// The kernel's own probes find a peer that has vanished, so an idle link never wakes the process.
 /// They are rare, since a gateway has thousands of idle links.
 const SILENCE_BEFORE_PROBES: Duration = Duration::from_secs(60);
@@ -29,12 +34,16 @@ const SILENCE_BEFORE_PROBES: Duration = Duration::from_secs(60);
 #[cfg(target_os = "linux")]
 const ACKNOWLEDGEMENT_PATIENCE: Duration = Duration::from_secs(15);
 
-pub struct Tcp;
+pub struct Tcp {
+    pub names: Arc<Names>,
+    pub sockets: Arc<Sockets>,
+}
 
 impl Network for Tcp {
     fn listen<'a>(&'a self, address: &'a str, key: &'a SecretKey) -> Attempt<'a, Box<dyn Acceptor>> {
         Box::pin(async move {
-            let address = lookup_host(address).await?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
+            let addresses = self.names.look_up(address, key.public()).await?;
+            let address = *addresses.first().ok_or(io::ErrorKind::AddrNotAvailable)?;
             let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
             socket.set_reuseaddr(true)?;
             socket.bind(address)?;
@@ -44,7 +53,7 @@ impl Network for Tcp {
                 listener,
                 tls: tls::server(key).map_err(io::Error::other)?.into(),
                 handshakes: JoinSet::new(),
-                begun: VecDeque::new(),
+                sockets: self.sockets.clone(),
                 rest: None,
             }) as Box<dyn Acceptor>)
         })
@@ -55,13 +64,16 @@ impl Network for Tcp {
         address: &'a str,
         key: &'a SecretKey,
         peer: &'a PublicKey,
+        kind: LinkKind,
     ) -> Attempt<'a, Connection> {
         let attempt = async move {
-            let socket = TcpStream::connect(address).await?;
+            let addresses = self.names.look_up(address, peer).await?;
+            let socket = TcpStream::connect(addresses.as_slice()).await?;
             tune(&socket)?;
             let name = ServerName::from(socket.peer_addr()?.ip());
-            let connector = TlsConnector::from(tls::client(key, peer).map_err(io::Error::other)?);
-            let (socket, session) = connector.connect(name, socket).await?.into_inner();
+            let connector = TlsConnector::from(tls::client(key, peer, kind).map_err(io::Error::other)?);
+            let socket = Duplex(self.sockets.open(socket, Class::Dialled));
+            let (Duplex(socket), session) = connector.connect(name, socket).await?.into_inner();
             stream::split(peer.clone(), socket, session.into())
         };
         Box::pin(async { timeout(HANDSHAKE_TIME_MAX, attempt).await? })
@@ -84,7 +96,7 @@ struct Door {
     listener: TcpListener,
     tls: TlsAcceptor,
     handshakes: JoinSet<io::Result<Connection>>,
-    begun: VecDeque<AbortHandle>,
+    sockets: Arc<Sockets>,
     rest: Option<Pin<Box<Sleep>>>,
 }
 
@@ -107,15 +119,19 @@ impl Door {
     }
 
     fn begin_handshake(&mut self, socket: TcpStream) {
-        while self.begun.front().is_some_and(AbortHandle::is_finished) || self.begun.len() == HANDSHAKES_MAX {
-            self.begun.pop_front().iter().for_each(AbortHandle::abort);
-        }
+        let tuned = tune(&socket);
+        let socket = Duplex(self.sockets.open(socket, Class::Handshake));
         let tls = self.tls.clone();
-        self.begun.push_back(self.handshakes.spawn(async move {
-            tune(&socket)?;
-            let (socket, session) = timeout(HANDSHAKE_TIME_MAX, tls.accept(socket)).await??.into_inner();
-            stream::split(tls::peer(&session).map_err(io::Error::other)?, socket, session.into())
-        }));
+        self.handshakes.spawn(async move {
+            tuned?;
+            let (Duplex(socket), session) =
+                timeout(HANDSHAKE_TIME_MAX, tls.accept(socket)).await??.into_inner();
+            let peer = tls::peer(&session).map_err(io::Error::other)?;
+            let connection = stream::split(peer, socket.clone(), session.into())?;
+            let class = if connection.kind == LinkKind::Bidder { Class::Bidder } else { Class::Node };
+            socket.identify(class, &connection.peer);
+            Ok(connection)
+        });
     }
 }
 
@@ -129,7 +145,7 @@ impl Acceptor for Door {
             match self.handshakes.poll_join_next(context) {
                 Poll::Ready(Some(Ok(Ok(connection)))) => return Poll::Ready(connection),
                 Poll::Ready(Some(Ok(Err(error)))) => tracing::debug!(%error, "a handshake failed"),
-                Poll::Ready(Some(Err(_abandoned))) => {}
+                Poll::Ready(Some(Err(error))) => tracing::warn!(%error, "a handshake was cut short"),
                 Poll::Ready(None) | Poll::Pending => {
                     let socket = ready!(self.poll_socket(context));
                     self.begin_handshake(socket);

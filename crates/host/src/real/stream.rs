@@ -3,6 +3,7 @@
 //! The two halves share the session, and never hold it while they wait. They read and write the socket
 //! in large pieces, and an idle connection holds no buffer of ours.
 
+use super::{sockets::Socket, tls};
 use crate::backend::{Attempt, Connection, Reader, Writer};
 use bulkhead_primitives::PublicKey;
 use bytes::{Buf, Bytes};
@@ -10,18 +11,12 @@ use parking_lot::Mutex;
 use std::{
     cell::RefCell,
     collections::VecDeque,
+    future::poll_fn,
     io::{self, BufRead, IoSlice, Write},
-    pin::Pin,
     sync::Arc,
     task::{Context, Poll, ready},
 };
-use tokio::{
-    io::{AsyncRead, ReadBuf},
-    net::{
-        TcpStream,
-        tcp::{OwnedReadHalf, OwnedWriteHalf},
-    },
-};
+use tokio::io::ReadBuf;
 
 const LENGTH_BYTES: usize = 4;
 /// How much is read or written with one system call.
@@ -35,16 +30,21 @@ thread_local! {
 
 type Session = Arc<Mutex<rustls::Connection>>;
 
-pub fn split(peer: PublicKey, socket: TcpStream, mut session: rustls::Connection) -> io::Result<Connection> {
+pub fn split(
+    peer: PublicKey,
+    socket: Arc<Socket>,
+    mut session: rustls::Connection,
+) -> io::Result<Connection> {
+    let kind = tls::kind(&session).map_err(io::Error::other)?;
     session.set_buffer_limit(None);
     let mut frames = Frames::default();
     frames.absorb(&mut session, 0)?;
     let session = Arc::new(Mutex::new(session));
-    let (inward, outward) = socket.into_split();
     Ok(Connection {
         peer,
-        reader: Box::new(Inward { socket: inward, session: session.clone(), frames }),
-        writer: Box::new(Outward { socket: outward, session }),
+        kind,
+        reader: Box::new(Inward { socket: socket.clone(), session: session.clone(), frames }),
+        writer: Box::new(Outward { socket, session }),
     })
 }
 
@@ -112,7 +112,7 @@ fn length_of(frame: &[u8]) -> Option<usize> {
 }
 
 struct Inward {
-    socket: OwnedReadHalf,
+    socket: Arc<Socket>,
     session: Session,
     frames: Frames,
 }
@@ -125,7 +125,7 @@ impl Inward {
         frame_bytes_max: usize,
     ) -> Poll<io::Result<()>> {
         let mut piece = ReadBuf::new(scratch);
-        ready!(Pin::new(&mut self.socket).poll_read(context, &mut piece))?;
+        ready!(self.socket.poll_read(context, &mut piece))?;
         let mut ciphertext = piece.filled();
         let mut session = self.session.lock();
         loop {
@@ -152,22 +152,25 @@ impl Reader for Inward {
 }
 
 struct Outward {
-    socket: OwnedWriteHalf,
+    socket: Arc<Socket>,
     session: Session,
 }
 
 impl Outward {
+    fn poll_records(&self, context: &mut Context) -> Poll<io::Result<usize>> {
+        match self.session.lock().write_tls(&mut Unwaiting { socket: &self.socket, context }) {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => Poll::Pending,
+            outcome => Poll::Ready(outcome),
+        }
+    }
+
     /// Encrypts and writes the gathered bytes, and then the large piece.
     async fn flush(&mut self, gathered: &mut Vec<u8>, large: &[u8]) -> io::Result<()> {
         self.session.lock().writer().write_all(gathered)?;
         self.session.lock().writer().write_all(large)?;
         gathered.clear();
         while self.session.lock().wants_write() {
-            self.socket.writable().await?;
-            match self.session.lock().write_tls(&mut Unwaiting(&self.socket)) {
-                Err(error) if error.kind() != io::ErrorKind::WouldBlock => return Err(error),
-                _ => {}
-            }
+            poll_fn(|context| self.poll_records(context)).await?;
         }
         // A peer that keeps up would otherwise have this thread to itself.
         tokio::task::consume_budget().await;
@@ -175,16 +178,28 @@ impl Outward {
     }
 }
 
-/// Lets rustls hand its records straight to the kernel.
-struct Unwaiting<'a>(&'a OwnedWriteHalf);
+impl Drop for Outward {
+    fn drop(&mut self) {
+        self.socket.end_writing();
+    }
+}
 
-impl Write for Unwaiting<'_> {
+/// Lets rustls hand its records straight to the kernel. After `WouldBlock` the task is woken once there is room.
+struct Unwaiting<'a, 'b> {
+    socket: &'a Socket,
+    context: &'a mut Context<'b>,
+}
+
+impl Write for Unwaiting<'_, '_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.0.try_write(bytes)
+        self.write_vectored(&[IoSlice::new(bytes)])
     }
 
     fn write_vectored(&mut self, records: &[IoSlice]) -> io::Result<usize> {
-        self.0.try_write_vectored(records)
+        match self.socket.poll_write(self.context, records) {
+            Poll::Ready(outcome) => outcome,
+            Poll::Pending => Err(io::ErrorKind::WouldBlock.into()),
+        }
     }
 
     fn flush(&mut self) -> io::Result<()> {

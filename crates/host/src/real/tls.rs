@@ -3,6 +3,7 @@
 //! An identity key signs both handshakes and statements. The two cannot be confused: what TLS signs
 //! starts with 64 spaces, and a statement starts with its namespace.
 
+use crate::LinkKind;
 use bulkhead_primitives::{PublicKey, SecretKey};
 use rustls::{
     CertificateError, ClientConfig, CommonState, DigitallySignedStruct, DistinguishedName, Error,
@@ -35,7 +36,7 @@ static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     })
 });
 
-pub fn client(key: &SecretKey, server: &PublicKey) -> Result<Arc<ClientConfig>, Error> {
+pub fn client(key: &SecretKey, server: &PublicKey, kind: LinkKind) -> Result<Arc<ClientConfig>, Error> {
     let mut config = ClientConfig::builder_with_provider(PROVIDER.clone())
         .with_protocol_versions(&[&TLS13])?
         .dangerous()
@@ -43,6 +44,7 @@ pub fn client(key: &SecretKey, server: &PublicKey) -> Result<Arc<ClientConfig>, 
         .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(identity(key)?)));
     config.resumption = Resumption::disabled();
     config.enable_sni = false;
+    config.alpn_protocols = vec![kind.alpn().into()];
     Ok(Arc::new(config))
 }
 
@@ -51,6 +53,7 @@ pub fn server(key: &SecretKey) -> Result<Arc<ServerConfig>, Error> {
         .with_protocol_versions(&[&TLS13])?
         .with_client_cert_verifier(Arc::new(Anyone))
         .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(identity(key)?)));
+    config.alpn_protocols = LinkKind::ALL.map(|kind| kind.alpn().into()).into();
     config.send_tls13_tickets = 0;
     config.session_storage = Arc::new(NoServerSessionStorage {});
     Ok(Arc::new(config))
@@ -59,6 +62,12 @@ pub fn server(key: &SecretKey) -> Result<Arc<ServerConfig>, Error> {
 /// The key that the other end of a finished handshake proved to hold.
 pub fn peer(session: &CommonState) -> Result<PublicKey, Error> {
     parse(session.peer_certificates().and_then(<[_]>::first).ok_or(Error::NoCertificatesPresented)?)
+}
+
+/// What the two ends of a finished handshake agreed on. TLS itself lets a peer name nothing, and we do not.
+pub fn kind(session: &CommonState) -> Result<LinkKind, Error> {
+    let is_agreed = |kind: &LinkKind| session.alpn_protocol() == Some(kind.alpn().as_bytes());
+    LinkKind::ALL.into_iter().find(is_agreed).ok_or(Error::NoApplicationProtocol)
 }
 
 fn identity(key: &SecretKey) -> Result<Arc<CertifiedKey>, Error> {

@@ -2,7 +2,7 @@
 
 use super::{Direction, Identity, Interceptor, Message, Peer, Stream};
 use bulkhead_host::{
-    Host,
+    Host, LinkKind,
     backend::{Acceptor, Attempt, Connection, Network, Reader, Writer},
 };
 use bulkhead_primitives::{PublicKey, SecretKey};
@@ -44,7 +44,7 @@ impl Intercepted {
     /// `dialled` is the address, for a connection that this node made.
     fn wrap(
         &self,
-        Connection { peer: key, reader, writer }: Connection,
+        Connection { peer: key, kind, reader, writer }: Connection,
         dialled: Option<&str>,
     ) -> Connection {
         let peer = self.identity.peer(&key);
@@ -59,6 +59,7 @@ impl Intercepted {
         };
         Connection {
             peer: key,
+            kind,
             reader: Box::new(Inward {
                 way: way(Direction::Incoming, inward),
                 reader,
@@ -98,9 +99,11 @@ impl Network for Intercepted {
         address: &'a str,
         key: &'a SecretKey,
         peer: &'a PublicKey,
+        kind: LinkKind,
     ) -> Attempt<'a, Connection> {
         Box::pin(async move {
-            Ok(self.wrap(self.host.backends().network.connect(address, key, peer).await?, Some(address)))
+            Ok(self
+                .wrap(self.host.backends().network.connect(address, key, peer, kind).await?, Some(address)))
         })
     }
 }

@@ -2,7 +2,7 @@
 
 use crate::intercept::{Door, Identity, Peer};
 use bulkhead_host::{
-    Host,
+    Host, LinkKind,
     backend::{Acceptor, Attempt, Backends, Connection, Network, Reader, Writer},
 };
 use bulkhead_primitives::{PublicKey, SecretKey, Time};
@@ -72,10 +72,10 @@ impl Impairment {
         Route { shared: self.0.clone(), peer: self.0.identity.peer(peer), damaged: AtomicBool::new(false) }
     }
 
-    fn impair(&self, Connection { peer, reader, writer }: Connection) -> Connection {
+    fn impair(&self, Connection { peer, kind, reader, writer }: Connection) -> Connection {
         let route = Arc::new(self.route(&peer));
         let writer = Box::new(Outward { route: route.clone(), direct: Some(writer), delayed: None });
-        Connection { peer, reader: Box::new(Inward { route, reader }), writer }
+        Connection { peer, kind, reader: Box::new(Inward { route, reader }), writer }
     }
 }
 
@@ -94,13 +94,14 @@ impl Network for Impairment {
         address: &'a str,
         key: &'a SecretKey,
         peer: &'a PublicKey,
+        kind: LinkKind,
     ) -> Attempt<'a, Connection> {
         Box::pin(async move {
             if !self.route(peer).carries()? {
                 self.0.host.sleep(CONNECT_TIMEOUT).await;
                 return Err(io::ErrorKind::TimedOut.into());
             }
-            Ok(self.impair(self.0.host.backends().network.connect(address, key, peer).await?))
+            Ok(self.impair(self.0.host.backends().network.connect(address, key, peer, kind).await?))
         })
     }
 }

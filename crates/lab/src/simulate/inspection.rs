@@ -3,7 +3,7 @@
 use super::exchange::Exchange;
 use anyhow::{Context, Result};
 use bulkhead_client::Admin;
-use bulkhead_host::{Dial, Event, Host, Limits};
+use bulkhead_host::{Dial, Event, Host, Limits, LinkKind};
 use bulkhead_log::{Final, Verifier};
 use bulkhead_primitives::{Shard, codec};
 use bulkhead_protocol::{
@@ -15,7 +15,8 @@ use bulkhead_protocol::{
 };
 use std::{collections::BTreeMap, time::Duration};
 
-const LIMITS: Limits = Limits { frame_bytes: 4 * PIECE_BYTES, queue_bytes: 4 * PIECE_BYTES };
+const LIMITS: Limits =
+    Limits { kind: LinkKind::Bidder, frame_bytes: 4 * PIECE_BYTES, queue_bytes: 4 * PIECE_BYTES };
 const ASK_AGAIN: Duration = Duration::from_millis(500);
 
 pub async fn ledger(admin: &Admin) -> Result<Ledger> {

@@ -5,7 +5,7 @@
 use super::{cluster::Cluster, exchange::Exchange, history::History};
 use crate::cheaters::bidders::{Line, Rogue, Trick};
 use bulkhead_engine::Seat;
-use bulkhead_host::{Dial, Event, Events, Host, Limits, Sender};
+use bulkhead_host::{Dial, Event, Events, Host, Limits, LinkKind, Sender};
 use bulkhead_primitives::{Committee, Digest, OperatorId, Party, Shard, Window, codec};
 use bulkhead_protocol::{
     bidder::{Interest, Reply, Request},
@@ -20,7 +20,7 @@ use futures::future::join_all;
 use rand::RngExt;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-const LIMITS: Limits = Limits { frame_bytes: 8 << 20, queue_bytes: 8 << 20 };
+const LIMITS: Limits = Limits { kind: LinkKind::Bidder, frame_bytes: 8 << 20, queue_bytes: 8 << 20 };
 /// How long it listens for the answers to a question.
 const PATIENCE: Duration = Duration::from_millis(250);
 

@@ -38,7 +38,7 @@ impl Node {
         {
             return None;
         }
-        let message: Message = codec::decode(frame).ok()?;
+        let message: Message = crate::LIMITS.decode(frame).ok()?;
         let (kind, limit) = message.ration();
         self.ration.take(now, (from, kind), 1, limit).then_some(message)
     }

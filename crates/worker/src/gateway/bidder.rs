@@ -5,7 +5,7 @@
 
 use super::{Account, GREETING_BYTES, GREETING_TIME, Gateway, account::Outlet};
 use crate::{view::View, worker::Worker};
-use bulkhead_host::{Incoming, Limits, Link, Sender};
+use bulkhead_host::{Incoming, Limits, Link, LinkKind, Sender};
 use bulkhead_primitives::{AuctionId, PublicKey, Shard, Window, codec};
 use bulkhead_protocol::{
     bidder::{Calendar, Interest, MAX_REQUEST_BYTES, Reply, Request, Welcome},
@@ -14,10 +14,12 @@ use bulkhead_protocol::{
 };
 use std::{collections::BTreeMap, sync::Arc};
 
-const LIMITS: Limits = Limits { frame_bytes: GREETING_BYTES, queue_bytes: 8 << 20 };
+const LIMITS: Limits =
+    Limits { kind: LinkKind::Bidder, frame_bytes: MAX_REQUEST_BYTES, queue_bytes: 8 << 20 };
 
 pub async fn attend(gateway: Arc<Gateway>, incoming: Incoming) {
-    let (worker, mut link) = (&gateway.worker, incoming.admit(LIMITS));
+    let (worker, mut link) =
+        (&gateway.worker, incoming.admit(Limits { frame_bytes: GREETING_BYTES, ..LIMITS }));
     let Some(welcome) = worker.host.timeout(GREETING_TIME, identify(worker, &mut link)).await.flatten()
     else {
         return;
@@ -25,7 +27,7 @@ pub async fn attend(gateway: Arc<Gateway>, incoming: Incoming) {
     let account = gateway.account(welcome.deployment, welcome.party);
     let _connected = Connected::new(worker);
     account.add_outlet(Outlet::Direct(link.sender.clone()));
-    link.receiver.limit_frames(MAX_REQUEST_BYTES);
+    link.receiver.limit_frames(LIMITS.frame_bytes);
 
     let welcome = Reply::Welcome(Box::new(welcome));
     let answer = |reply: &Reply| {
@@ -40,7 +42,7 @@ pub async fn attend(gateway: Arc<Gateway>, incoming: Incoming) {
         if !debt.is_zero() {
             worker.host.sleep(debt).await;
         }
-        match codec::decode(&frame) {
+        match LIMITS.decode(&frame) {
             Ok(Request::Hello { .. }) => answer(&welcome),
             Ok(Request::Submit(sheets)) => submit(&gateway, &account, &link.sender, sheets).await,
             Ok(request) => match shard_of(&request) {

@@ -71,21 +71,26 @@ pub async fn listen(worker: Arc<Worker>, mut listener: Listener) {
 
 async fn greet(gateway: Arc<Gateway>, operator: OperatorId, incoming: Incoming) {
     let worker = &gateway.worker;
-    let mut link = incoming.admit(Limits { frame_bytes: GREETING_BYTES, ..SIBLING_LIMITS });
+    let kind = incoming.kind();
+    let mut link = incoming.admit(Limits { kind, frame_bytes: GREETING_BYTES, ..SIBLING_LIMITS });
     let frame = worker.host.timeout(GREETING_TIME, link.receiver.recv()).await.flatten();
-    match (frame.and_then(|frame| codec::decode(&frame).ok()), operator == worker.me) {
-        (Some(Greeting::Sibling), true) => relay::attend(&gateway, link).await,
-        (Some(Greeting::Bequest { deployment, index }), true) => {
+    let Some(Ok(greeting)) = frame.map(|frame| codec::decode::<Greeting>(&frame)) else { return };
+    if greeting.kind() != kind {
+        return;
+    }
+    match (greeting, operator == worker.me) {
+        (Greeting::Sibling, true) => relay::attend(&gateway, link).await,
+        (Greeting::Bequest { deployment, index }, true) => {
             if let Some(post) = worker.post(deployment, index) {
                 worker.host.timeout(GREETING_TIME, post.inherit(link)).await;
             }
         }
-        (Some(Greeting::Counterpart { deployment, index }), false) => {
+        (Greeting::Counterpart { deployment, index }, false) => {
             if let Some(post) = worker.post(deployment, index) {
                 post.counterparts.adopt(operator, link);
             }
         }
-        (Some(Greeting::Joint { deployment, index }), false) => {
+        (Greeting::Joint { deployment, index }, false) => {
             if let Some(post) = worker.post(deployment, index) {
                 post.joint.adopt(operator, link);
             }

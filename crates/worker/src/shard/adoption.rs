@@ -8,7 +8,7 @@ use super::{
     archive::{Announcement, intake_journal},
 };
 use crate::{Error, wire::Note};
-use bulkhead_primitives::{OperatorId, Window, codec};
+use bulkhead_primitives::{OperatorId, Window};
 use bulkhead_protocol::record::{PIECE_BYTES, Piece, Record};
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -157,7 +157,7 @@ impl<'a> Download<'a> {
     async fn check(&self, pieces: BTreeMap<u32, Bytes>) -> Option<Record> {
         let (post, shard) = (self.post.clone(), self.post.shard(self.window));
         let check = move || {
-            let record: Record = codec::decode(&pieces.into_values().collect::<Vec<_>>().concat()).ok()?;
+            let record = Record::decode(&pieces.into_values().collect::<Vec<_>>().concat()).ok()?;
             record.verify(&post.worker.view().ledger, &mut post.worker.host.rng()).ok()?;
             (record.shard() == shard).then(|| (Announcement::of(&record, &post), record))
         };

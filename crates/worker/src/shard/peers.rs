@@ -51,7 +51,7 @@ pub async fn sort_notes(post: Arc<Post>, mut inbox: Inbox) {
         if !allowance.debt(now).is_zero() {
             continue;
         }
-        let note = codec::decode(&frame);
+        let note = COUNTERPART_LIMITS.decode(&frame);
         let is_wanted = matches!(&note, Ok(Note::Piece(piece)) if post.downloads.wants(piece));
         let cost_bytes = NOTE_BYTES + if is_wanted { 0 } else { frame.len() };
         allowance.charge(cost_bytes, now);

@@ -1,7 +1,7 @@
 //! One bidder who talks to one gateway by hand.
 
 use crate::trial::{Site, Trial};
-use bulkhead_host::{Limits, Link};
+use bulkhead_host::{Limits, Link, LinkKind};
 use bulkhead_primitives::{Digest, Party, SecretKey, Window, codec};
 use bulkhead_protocol::{
     bidder::{Reply, Request},
@@ -23,8 +23,10 @@ struct Caller<'a> {
 
 impl<'a> Caller<'a> {
     async fn connect(site: &'a Site, operator: usize, key: &SecretKey) -> (Self, Reply) {
-        let (contact, limits) =
-            (&site.cluster.operators[operator], Limits { frame_bytes: 1 << 24, queue_bytes: 1 << 24 });
+        let (contact, limits) = (
+            &site.cluster.operators[operator],
+            Limits { kind: LinkKind::Bidder, frame_bytes: 1 << 24, queue_bytes: 1 << 24 },
+        );
         let link = site.world.host().connect(&contact.gateways[0], key, &contact.key, limits).await.unwrap();
         let mut caller = Self { site, genesis: site.admin.genesis().await.statement.id(), link };
         let reply = caller.ask(Request::Hello { deployment: "rule".into() }).await.unwrap();

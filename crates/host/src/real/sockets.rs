@@ -1,0 +1,239 @@
+//! Sharing out the process's file descriptors.
+//!
+//! Callers may have three quarters of them, less those of the links that we dialled. The rest are for the disk, for
+//! name lookups and for the monitor, which therefore never run out because of a caller.
+//!
+//! When the callers' share is used up, a new caller is not turned away, since a flood would then keep everybody out.
+//! It displaces an old one, by max-min fairness: of the [`Class`] that has the most sockets, the key that has the most
+//! loses its oldest. So a class keeps a third of the share against any flood, and a key as many as any other of its class.
+
+use bulkhead_primitives::PublicKey;
+use futures::task::AtomicWaker;
+use parking_lot::Mutex;
+use std::{
+    cmp::Reverse,
+    collections::BTreeMap,
+    io::{self, IoSlice},
+    pin::Pin,
+    sync::{Arc, Weak},
+    task::{Context, Poll},
+};
+use tokio::{
+    io::{AsyncRead, AsyncWrite, ReadBuf},
+    net::{
+        TcpStream,
+        tcp::{OwnedReadHalf, OwnedWriteHalf},
+    },
+};
+
+/// However many descriptors there are. Each unfinished handshake also takes memory.
+pub const HANDSHAKES_MAX: usize = 4096;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Class {
+    /// We dialled it. It is counted, and never displaced.
+    Dialled,
+    /// A caller that says that it is a node or an administrator. Listeners drop at once those that are not.
+    Node,
+    Bidder,
+    /// A caller that has not proved any key yet.
+    Handshake,
+}
+
+/// Whom a socket counts against.
+type Owner = (Class, Option<PublicKey>);
+
+pub struct Sockets {
+    sockets_max: usize,
+    table: Mutex<Table>,
+}
+
+#[derive(Default)]
+struct Table {
+    next_serial: u64,
+    /// Each owner's sockets by serial number, and so from the oldest.
+    owned: BTreeMap<Owner, BTreeMap<u64, Weak<Socket>>>,
+    counts: BTreeMap<Class, usize>,
+}
+
+impl Table {
+    fn count(&self, class: Class) -> usize {
+        self.counts.get(&class).copied().unwrap_or(0)
+    }
+
+    fn insert(&mut self, owner: Owner, serial: u64, socket: Weak<Socket>) {
+        *self.counts.entry(owner.0).or_default() += 1;
+        self.owned.entry(owner).or_default().insert(serial, socket);
+    }
+
+    /// `None` if it has been displaced already.
+    fn remove(&mut self, owner: &Owner, serial: u64) -> Option<Weak<Socket>> {
+        let sockets = self.owned.get_mut(owner)?;
+        let socket = sockets.remove(&serial)?;
+        if sockets.is_empty() {
+            self.owned.remove(owner);
+        }
+        *self.counts.entry(owner.0).or_default() -= 1;
+        Some(socket)
+    }
+
+    /// Takes out the socket that has to go before another caller may come, if one has to.
+    fn displace(&mut self, sockets_max: usize) -> Option<Weak<Socket>> {
+        let class = if self.count(Class::Handshake) >= HANDSHAKES_MAX {
+            Class::Handshake
+        } else if self.counts.values().sum::<usize>() >= sockets_max {
+            [Class::Node, Class::Bidder, Class::Handshake]
+                .into_iter()
+                .max_by_key(|class| self.count(*class))?
+        } else {
+            return None;
+        };
+        // Among keys that have equally many, the earliest goes, so that a newcomer has time to do its business.
+        let of_class = self.owned.range((class, None)..).take_while(|(owner, _)| owner.0 == class);
+        let (owner, sockets) =
+            of_class.max_by_key(|(_, sockets)| (sockets.len(), Reverse(sockets.keys().next())))?;
+        let oldest = *sockets.keys().next()?;
+        self.remove(&owner.clone(), oldest)
+    }
+}
+
+impl Sockets {
+    pub fn new(descriptors: usize) -> Arc<Self> {
+        Arc::new(Self { sockets_max: descriptors / 4 * 3, table: Mutex::default() })
+    }
+
+    /// Counts a new socket, and closes another if that is needed to make room.
+    pub fn open(self: &Arc<Self>, stream: TcpStream, class: Class) -> Arc<Socket> {
+        let (inward, outward) = stream.into_split();
+        let mut table = self.table.lock();
+        let displaced = table.displace(self.sockets_max);
+        let serial = table.next_serial;
+        table.next_serial += 1;
+        let socket = Arc::new(Socket {
+            sockets: self.clone(),
+            serial,
+            owner: Mutex::new((class, None)),
+            inward: Half::new(inward),
+            outward: Half::new(outward),
+        });
+        table.insert((class, None), serial, Arc::downgrade(&socket));
+        // If we come to hold the last reference to the displaced socket, dropping it takes this lock.
+        drop(table);
+        if let Some(displaced) = displaced.and_then(|displaced| displaced.upgrade()) {
+            tracing::debug!("closing a caller's connection to make room for another");
+            displaced.inward.close();
+            displaced.outward.close();
+        }
+        socket
+    }
+}
+
+/// A connection whose descriptor can be taken away at once, whatever its user is waiting for.
+pub struct Socket {
+    sockets: Arc<Sockets>,
+    serial: u64,
+    owner: Mutex<Owner>,
+    inward: Half<OwnedReadHalf>,
+    outward: Half<OwnedWriteHalf>,
+}
+
+impl Socket {
+    /// From now on it counts against the key that the caller has proved.
+    pub fn identify(&self, class: Class, key: &PublicKey) {
+        let mut table = self.sockets.table.lock();
+        let mut owner = self.owner.lock();
+        if let Some(socket) = table.remove(&owner, self.serial) {
+            *owner = (class, Some(key.clone()));
+            table.insert(owner.clone(), self.serial, socket);
+        }
+    }
+
+    pub fn poll_read(&self, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        self.inward.poll(context, |half, context| half.poll_read(context, buffer))
+    }
+
+    pub fn poll_write(&self, context: &mut Context, pieces: &[IoSlice]) -> Poll<io::Result<usize>> {
+        self.outward.poll(context, |half, context| half.poll_write_vectored(context, pieces))
+    }
+
+    /// Tells the peer that nothing more will be written.
+    pub fn end_writing(&self) {
+        self.outward.close();
+    }
+}
+
+impl Drop for Socket {
+    fn drop(&mut self) {
+        self.sockets.table.lock().remove(self.owner.get_mut(), self.serial);
+    }
+}
+
+struct Half<Stream> {
+    /// `None` once it is closed.
+    stream: Mutex<Option<Stream>>,
+    user: AtomicWaker,
+}
+
+impl<Stream: Unpin> Half<Stream> {
+    fn new(stream: Stream) -> Self {
+        Self { stream: Mutex::new(Some(stream)), user: AtomicWaker::new() }
+    }
+
+    fn poll<T>(
+        &self,
+        context: &mut Context,
+        call: impl FnOnce(Pin<&mut Stream>, &mut Context) -> Poll<io::Result<T>>,
+    ) -> Poll<io::Result<T>> {
+        let mut guard = self.stream.lock();
+        let Some(stream) = guard.as_mut() else {
+            return Poll::Ready(Err(io::ErrorKind::ConnectionAborted.into()));
+        };
+        let outcome = call(Pin::new(stream), context);
+        if outcome.is_pending() {
+            // Under the lock, so that `close` cannot come between the call and this.
+            self.user.register(context.waker());
+        }
+        outcome
+    }
+
+    fn close(&self) {
+        self.stream.lock().take();
+        self.user.wake();
+    }
+}
+
+/// A socket in the shape that the TLS handshake wants.
+pub struct Duplex(pub Arc<Socket>);
+
+impl AsyncRead for Duplex {
+    fn poll_read(self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        self.0.poll_read(context, buffer)
+    }
+}
+
+impl AsyncWrite for Duplex {
+    fn poll_write(self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.0.poll_write(context, &[IoSlice::new(bytes)])
+    }
+
+    fn poll_write_vectored(
+        self: Pin<&mut Self>,
+        context: &mut Context,
+        pieces: &[IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        self.0.poll_write(context, pieces)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        self.0.end_writing();
+        Poll::Ready(Ok(()))
+    }
+}
