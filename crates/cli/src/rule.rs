@@ -45,6 +45,11 @@ impl RuleFile {
         Source { path: &self.path, text: &self.text }
     }
 
+    /// The source in the standard layout.
+    pub fn formatted(&self) -> Result<String> {
+        bulkhead_language::format(&self.text).map_err(|errors| refusal(&errors, self.source()))
+    }
+
     /// The program as one trusted party would run it, with its labels unchecked.
     pub fn central(&self) -> Result<Program> {
         bulkhead_language::lower(&self.text).map_err(|errors| refusal(&errors, self.source()))

@@ -4,7 +4,7 @@ use bulkhead_compiler::{Options, Split, explain::Variable};
 use bulkhead_language::{Diagnostic, Mark, Source, Span};
 use lsp_types::{
     DiagnosticRelatedInformation, DiagnosticSeverity, Hover, HoverContents, Location, MarkupContent,
-    MarkupKind, NumberOrString, Position, Range, Uri,
+    MarkupKind, NumberOrString, Position, Range, TextEdit, Uri,
 };
 
 /// A large array, or a function with many calls, would fill the screen.
@@ -64,6 +64,13 @@ impl Document {
         let contents =
             MarkupContent { kind: MarkupKind::Markdown, value: format!("```\n{}\n```", rows.join("\n")) };
         Some(Hover { contents: HoverContents::Markup(contents), range: Some(self.range(span)) })
+    }
+
+    /// The edit that formats the whole file, or `None` while it does not parse.
+    pub fn formatting(&self) -> Option<TextEdit> {
+        let formatted = bulkhead_language::format(&self.text).ok()?;
+        let whole = Range::new(self.position(0), self.position(self.text.len() as u32));
+        Some(TextEdit::new(whole, formatted))
     }
 
     fn range(&self, span: Span) -> Range {

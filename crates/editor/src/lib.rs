@@ -10,20 +10,23 @@ pub use lsp_server::{Connection, ProtocolError};
 use document::Document;
 use lsp_server::{ErrorCode, Message, Notification, Request, Response};
 use lsp_types::{
-    HoverParams, PublishDiagnosticsParams, ServerCapabilities, TextDocumentSyncKind, Uri,
+    DocumentFormattingParams, HoverParams, OneOf, PublishDiagnosticsParams, ServerCapabilities,
+    TextDocumentSyncKind, Uri,
     notification::{
         DidChangeTextDocument, DidCloseTextDocument, DidOpenTextDocument, Notification as Kind,
         PublishDiagnostics,
     },
-    request::{HoverRequest, Request as _},
+    request::{Formatting, HoverRequest, Request as _},
 };
+use serde_json::{Value as Json, json};
 use std::collections::BTreeMap;
 
 /// Serves one editor until it says goodbye or goes away.
 pub fn serve(connection: &Connection) -> Result<(), ProtocolError> {
-    connection.initialize(serde_json::json!(ServerCapabilities {
+    connection.initialize(json!(ServerCapabilities {
         text_document_sync: Some(TextDocumentSyncKind::FULL.into()),
         hover_provider: Some(true.into()),
+        document_formatting_provider: Some(OneOf::Left(true)),
         ..ServerCapabilities::default()
     }))?;
     let mut server = Server::default();
@@ -49,16 +52,27 @@ struct Server {
 
 impl Server {
     fn answer(&self, Request { id, method, params }: Request) -> Response {
-        if method != HoverRequest::METHOD {
-            return Response::new_err(id, ErrorCode::MethodNotFound as i32, method);
-        }
-        match serde_json::from_value(params) {
-            Ok(HoverParams { text_document_position_params: at, .. }) => {
-                let document = self.documents.get(at.text_document.uri.as_str());
-                Response::new_ok(id, document.and_then(|document| document.hover(at.position)))
-            }
+        let answer = match method.as_str() {
+            HoverRequest::METHOD => serde_json::from_value(params).map(|params| self.hover(params)),
+            Formatting::METHOD => serde_json::from_value(params).map(|params| self.format(params)),
+            _ => return Response::new_err(id, ErrorCode::MethodNotFound as i32, method),
+        };
+        match answer {
+            Ok(answer) => Response::new_ok(id, answer),
             Err(error) => Response::new_err(id, ErrorCode::InvalidParams as i32, error.to_string()),
         }
+    }
+
+    fn hover(&self, params: HoverParams) -> Json {
+        let at = params.text_document_position_params;
+        let document = self.documents.get(at.text_document.uri.as_str());
+        json!(document.and_then(|document| document.hover(at.position)))
+    }
+
+    fn format(&self, params: DocumentFormattingParams) -> Json {
+        let document = self.documents.get(params.text_document.uri.as_str());
+        let edit = document.and_then(Document::formatting);
+        json!(edit.map(|edit| [edit]))
     }
 
     /// Follows a change to a document, and gives its errors as they are now.

@@ -116,3 +116,19 @@ fn the_grammar_colours_every_keyword() {
     let words: Vec<_> = patterns.flat_map(|pattern| pattern.split(['(', '|', ')'])).collect();
     assert_eq!(KEYWORDS.iter().find(|keyword| !words.contains(keyword)), None);
 }
+
+#[test]
+fn formatting_replaces_the_whole_file_unless_it_does_not_parse() {
+    with_lane_open(|editor| {
+        let request =
+            json!({ "textDocument": { "uri": URI }, "options": { "tabSize": 4, "insertSpaces": true } });
+        let unindented = LANE.replace("    ", "");
+        editor.errors_after_typing(&unindented);
+        let edits = editor.ask("textDocument/formatting", request.clone());
+        assert_eq!(edits["result"][0]["newText"], LANE);
+        assert_eq!(edits["result"][0]["range"]["end"], position(&unindented, unindented.len()));
+
+        editor.errors_after_typing("program (");
+        assert_eq!(editor.ask("textDocument/formatting", request)["result"], Json::Null);
+    });
+}

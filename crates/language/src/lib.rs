@@ -18,7 +18,7 @@ mod value;
 pub use diagnostic::{Diagnostic, File, Mark, Source, Span};
 pub use json::Mismatch;
 pub use lower::lower;
-pub use syntax::KEYWORDS;
+pub use syntax::{KEYWORDS, format};
 pub use value::Value;
 
 /// The standard library, which is written in the language itself.

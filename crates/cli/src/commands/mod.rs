@@ -15,6 +15,7 @@ mod drain;
 mod eval;
 mod evidence;
 mod explain;
+mod fmt;
 mod generate;
 pub mod keygen;
 mod load;
@@ -48,6 +49,7 @@ subcommands! {
     Check => check,
     Explain => explain,
     Compile => compile,
+    Fmt => fmt,
     Lsp => lsp,
     Generate => generate,
     Eval => eval,

@@ -4,11 +4,13 @@
 //! file and the depth of its tree are limited, so nothing that walks the tree can overflow the stack.
 
 mod expressions;
+mod format;
 mod items;
 mod lexer;
 mod parser;
 mod tree;
 
+pub use format::format;
 pub use lexer::KEYWORDS;
 pub use tree::*;
 

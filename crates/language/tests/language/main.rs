@@ -4,6 +4,7 @@ mod control;
 mod errors;
 mod examples;
 mod expressions;
+mod format;
 mod hostile;
 mod library;
 mod lowering;

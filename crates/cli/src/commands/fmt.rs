@@ -1,0 +1,41 @@
+use crate::{files, rule::RuleFile};
+use anyhow::{Result, bail};
+use std::path::PathBuf;
+
+/// Lay programs out in the standard way. Only white space changes, and lines break where you broke them.
+#[derive(Debug, clap::Args)]
+pub struct Arguments {
+    /// The programs, which are rewritten in place.
+    #[arg(required = true)]
+    files: Vec<PathBuf>,
+    /// Change nothing, and fail if any of them is not formatted.
+    #[arg(long)]
+    check: bool,
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    let mut unformatted = Vec::new();
+    for path in &arguments.files {
+        let rule = RuleFile::read(path)?;
+        let formatted = rule.formatted()?;
+        if formatted == rule.text {
+            continue;
+        }
+        if arguments.check {
+            let line = first_different_line(&rule.text, &formatted);
+            unformatted.push(format!("{}:{line}", path.display()));
+        } else {
+            files::write(path, formatted)?;
+        }
+    }
+    if !unformatted.is_empty() {
+        bail!("not formatted, which `bulkhead fmt` mends: {}", unformatted.join(", "));
+    }
+    Ok(())
+}
+
+/// Counted from 1.
+fn first_different_line(old: &str, new: &str) -> usize {
+    let pairs = old.split_inclusive('\n').zip(new.split_inclusive('\n'));
+    1 + pairs.take_while(|(old, new)| old == new).count()
+}
