@@ -26,7 +26,7 @@ pub struct Opening<'a> {
 
 impl<'a> Opening<'a> {
     /// The commitment that this would match. Its place is in it, so it is of no use to copy.
-    pub(crate) fn hash(&self, window: Window, auction: AuctionId) -> [u8; HASH_BYTES] {
+    pub fn hash(&self, window: Window, auction: AuctionId) -> [u8; HASH_BYTES] {
         let mut text = Vec::with_capacity(32 + self.bytes.len());
         text.extend(window.deployment.to_le_bytes());
         text.extend(window.round.to_le_bytes());

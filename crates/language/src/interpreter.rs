@@ -185,7 +185,7 @@ impl Run<'_, '_> {
                 self.word(if self.word(*condition) != 0 { *then } else { *otherwise })
             }
             Op::Length(list) => self.rows(*list).len() as u64,
-            Op::Annotate { value, .. } | Op::Endorse { value, .. } => self.word(*value),
+            Op::Annotate { value, .. } | Op::Endorse { value, .. } | Op::Claim(value) => self.word(*value),
             Op::Declassify { value, when, .. } => self.word(*value) * u64::from(self.holds(*when)),
             Op::Random => (self.random)() & scalar(result).mask(),
             Op::Parameter(word) => {

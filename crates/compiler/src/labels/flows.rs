@@ -239,6 +239,7 @@ impl Labels {
             op @ (Op::Not(_) | Op::Binary(..) | Op::Cast(_) | Op::Equal(..) | Op::Less(_)) => {
                 op.operands().into_iter().for_each(|operand| self.flow(operand, results[0]));
             }
+            Op::Claim(value) => self.flow(*value, results[0]),
             Op::Select { condition, then, otherwise } => {
                 self.flow(*then, results[0]);
                 self.flow(*otherwise, results[0]);

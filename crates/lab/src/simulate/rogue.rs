@@ -3,7 +3,7 @@
 //! The party's real client still runs, with nothing to send, because the checks need to see what it is told.
 
 use super::{cluster::Cluster, exchange::Exchange, history::History};
-use crate::cheaters::bidders::{Line, Rogue, Trick};
+use crate::cheaters::bidders::{Line, Rogue, Trick, own_words};
 use bulkhead_engine::Seat;
 use bulkhead_host::{Dial, Event, Events, Host, Limits, LinkKind, Sender};
 use bulkhead_primitives::{Committee, Digest, OperatorId, Party, Shard, Window, codec};
@@ -72,7 +72,7 @@ impl Player {
     async fn take_part(&mut self, trick: Trick, window: Window) -> Option<()> {
         let (epoch, pad_keys) = self.pad_keys(window.round).await?;
         for shard in (0..self.exchange.program.shards).map(|index| window.shard(index)) {
-            let (program, party, lines) = (self.exchange.program.hash, self.party, self.lines(shard));
+            let (program, party, lines) = (self.exchange.program.hash, self.party, self.lines(shard, trick));
             let mut rogue = Rogue {
                 genesis: self.genesis,
                 committee: self.committee,
@@ -129,7 +129,7 @@ impl Player {
     }
 
     /// The party's rows for a shard, in a sheet's order.
-    fn lines(&self, shard: Shard) -> Vec<Line> {
+    fn lines(&self, shard: Shard, trick: Trick) -> Vec<Line> {
         let Exchange { workload, program, .. } = &*self.exchange;
         let rows = workload.rows.iter().filter(|row| {
             (row.party, row.round, workload.stage(row))
@@ -138,7 +138,26 @@ impl Player {
         });
         let rows: BTreeMap<_, _> =
             rows.map(|row| ((row.auction, row.input, row.slot, row.version), row)).collect();
-        rows.into_values().map(|row| self.line(shard.window, row)).collect()
+        let mut lines = Vec::new();
+        for row in rows.into_values() {
+            let mut line = self.line(shard.window, row);
+            if let Trick::OwnWords(words) = trick {
+                self.forge(&mut line, shard.window, row, words);
+            }
+            lines.push(line);
+        }
+        lines
+    }
+
+    fn forge(&self, line: &mut Line, window: Window, row: &Row, words: &[u64]) {
+        let Exchange { workload, engine, .. } = &*self.exchange;
+        let parameters = &workload.listings(row.round)[row.auction as usize].parameters;
+        let seat = Seat { window, auction: row.auction, parameters, party: row.party };
+        let Some(bid) = &row.words else { return };
+        let Some(forgery) = own_words::forge(engine, &seat, row.input, row.slot, bid, words) else { return };
+        let counted = Row { words: forgery.honest.map(Vec::into_boxed_slice), ..row.clone() };
+        line.value = workload.json(&counted).map(|value| value.to_string());
+        line.prepared = Some(forgery.prepared);
     }
 
     fn line(&self, window: Window, row: &Row) -> Line {

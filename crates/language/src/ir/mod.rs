@@ -195,6 +195,9 @@ pub enum Op {
         to: Label,
         when: Option<Var>,
     },
+    /// The same scalar, which the author takes at the word of the bid's sender: a dishonest one may put any other
+    /// value of the type in its place.
+    Claim(Var),
     /// A fresh, uniform boolean or integer, which nobody can bias or read.
     Random,
 
@@ -253,7 +256,7 @@ macro_rules! operands {
             Op::Not(value) | Op::Cast(value) | Op::Range(value) | Op::Length(value) | Op::Flatten(value) => {
                 vec![value]
             }
-            Op::Annotate { value, .. } | Op::Keep { value, .. } => vec![value],
+            Op::Annotate { value, .. } | Op::Keep { value, .. } | Op::Claim(value) => vec![value],
             Op::Binary(_, left, right) | Op::Equal(left, right) => vec![left, right],
             Op::Less(pairs) => pairs.$iter().flat_map(|(left, right)| [left, right]).collect(),
             Op::Select { condition, then, otherwise } => vec![condition, then, otherwise],

@@ -67,6 +67,7 @@ impl Printer<'_> {
             Op::Declassify { value, to, when } => {
                 format!("declassify {} to {}{}", self.var(*value), self.label(to), self.when(*when))
             }
+            Op::Claim(_) => format!("claimed {operands}"),
             Op::Random => "random".into(),
             Op::Parameter(word) => format!("parameter {word}"),
             Op::Auction => "auction".into(),

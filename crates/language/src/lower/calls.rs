@@ -22,6 +22,9 @@ impl<'a> Lowerer<'a> {
         let arguments = self.expressions(arguments)?;
         let local = if method { None } else { self.local(&name.node) };
         let authored = name.span.is_authored();
+        if !method && self.is_claim(&name.node) {
+            return self.claim(arguments);
+        }
         // A method call is placed at its name and arguments, without the long chain that may lead up to it.
         self.step(name.span.to(self.span()), |this| match local {
             Some(local) => this.read(local).and_then(|function| this.call(&function, arguments)),

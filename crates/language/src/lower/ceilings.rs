@@ -58,11 +58,12 @@ impl Ceilings {
         }
     }
 
-    /// Nothing is known after an `endorse`: until then, a cheater could have sent any bits.
+    /// Nothing is known of a `claimed` value, for which a cheater can send any bits.
     fn of_unsigned(&self, op: &Op) -> u64 {
         match *op {
             Op::Constant(word) => word,
             Op::Cast(value) | Op::Annotate { value, .. } | Op::Declassify { value, .. } => self.of(value),
+            Op::Endorse { value, .. } => self.of(value),
             Op::Range(count) => self.of(count).saturating_sub(1),
             Op::Select { condition, then, otherwise } => match self.comparisons.get(&condition) {
                 Some(&sides) if sides == [then, otherwise] => self.of(then).min(self.of(otherwise)),

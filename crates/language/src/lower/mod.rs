@@ -9,6 +9,7 @@
 mod builder;
 mod calls;
 mod ceilings;
+mod claims;
 mod control;
 mod convert;
 mod expressions;

@@ -65,7 +65,7 @@ impl Checker<'_> {
         let are_lists = |vars: &[Var]| !vars.is_empty() && vars.iter().all(|var| ty(var).depth > 0);
         let (result, scalars) = (results.first().map_or(FLAG, ty), flat(&op.operands(), 0));
         match op {
-            Op::Not(value) | Op::Binary(_, value, _) | Op::Annotate { value, .. } => {
+            Op::Not(value) | Op::Binary(_, value, _) | Op::Annotate { value, .. } | Op::Claim(value) => {
                 scalars && ty(value) == result
             }
             Op::Endorse { value, when, .. } | Op::Declassify { value, when, .. } => {

@@ -4,6 +4,7 @@ mod equivocate;
 mod false_commitment;
 mod flood;
 mod four_receipts;
+pub mod own_words;
 
 use bulkhead_client::Filled;
 use bulkhead_engine::Prepared;
@@ -19,6 +20,8 @@ pub enum Trick {
     FalseCommitment,
     Flood,
     FourReceipts,
+    /// Sends these in place of the first values of each bid. They are chosen for one program, so no seed draws it.
+    OwnWords(&'static [u64]),
 }
 
 impl Trick {
@@ -33,6 +36,8 @@ impl Trick {
             Self::FalseCommitment => false_commitment::play(rogue, lines),
             Self::Flood => flood::play(rogue, lines),
             Self::FourReceipts => four_receipts::play(rogue, lines),
+            // Its lines are forged already, and the sheet is an ordinary one.
+            Self::OwnWords(_) => vec![(rogue.sheet(&lines), rogue.everyone())],
         }
     }
 }
