@@ -1,7 +1,8 @@
 //! What the compiler makes: one program for the committee, and one for each giver and each recipient.
 //!
 //! All are in the core form, and share one table of variables and one of mechanisms. Labels are gone: there is
-//! no `Annotate` and no `Endorse`, and the labels left in `Input` and `Declassify` are empty.
+//! no `Annotate` and no `Endorse`, and the labels left in `Input` and `Declassify` are empty. A `Claim` stays only
+//! in the programs of bidders.
 //!
 //! # The committee's program
 //! A variable is [`Mechanism::Shared`] or else [clear](Mechanism::is_clear).

@@ -73,10 +73,13 @@ fn changing_only_a_label_changes_the_mechanisms() {
     let trusting = TENDER.replace(" despite 3 operators", "");
     assert_eq!(sent(&explained(TENDER)), [(32, Commitment, false)]);
     assert_eq!(sent(&explained(&trusting)), [(32, Shared, false)]);
-    assert_eq!(sent(&explained(&TENDER.replace("read: sender", "read: all"))), [(32, Signed, false)]);
 
-    let open = LANE.replace("read: sender,", "read: all,").replace("read: shipper,", "read: all,");
-    assert_eq!(explained(&open).mechanisms, [Replicated, Signed]);
+    let in_the_open = |text: &str| {
+        let inputs = text.replace("read: sender,", "read: all,").replace("read: shipper,", "read: all,");
+        inputs.replace("to {trust: all", "to {read: all, trust: all")
+    };
+    assert_eq!(sent(&explained(&in_the_open(TENDER))), [(32, Signed, false)]);
+    assert_eq!(explained(&in_the_open(LANE)).mechanisms, [Replicated, Signed]);
 }
 
 #[test]
@@ -87,6 +90,51 @@ fn what_follows_an_endorsement_is_never_left_to_the_bidder() {
         "let capped = (endorse offers to {trust: all}).map(|offer| min(offer.price + offer.fuel, 9));";
     assert_eq!(sent(&explained(&program(&format!("{before}{total}")))), [(32, Shared, true)]);
     assert_eq!(sent(&explained(&program(&format!("{after}{total}")))), [(32, Shared, false); 2]);
+}
+
+/// What is sent when each offer becomes `value` before it is endorsed.
+fn sent_for(value: &str) -> Vec<(u32, Mechanism, bool)> {
+    let body = format!(
+        "let values = endorse offers.map(|offer| {value}) to {{trust: all}};
+        output values to all = declassify values to {{read: all}};"
+    );
+    sent(&explained(&program(&body)))
+}
+
+#[test]
+fn a_bidder_computes_what_an_honest_bid_could_make_anything() {
+    for value in ["offer.price * offer.fuel", "offer.price + offer.fuel * miles", "!offer.price ^ offer.fuel"]
+    {
+        assert_eq!(sent_for(value), [(32, Shared, true)], "{value}");
+    }
+}
+
+#[test]
+fn a_bidder_computes_anything_else_only_if_it_is_claimed() {
+    for value in
+        ["offer.price * 2", "offer.price * offer.price", "offer.price / miles", "min(offer.price, 9)"]
+    {
+        assert_eq!(sent_for(value), [(32, Shared, false)], "{value}");
+    }
+    assert_eq!(sent_for("claimed(offer.price / miles)"), [(32, Shared, true)]);
+    // Each could be anything, but not both at once: their sum is even.
+    assert_eq!(sent_for("(offer.price + offer.fuel, offer.price - offer.fuel)"), [(32, Shared, false); 2]);
+}
+
+#[test]
+fn a_claim_that_no_sender_can_make_is_computed_by_the_committee() {
+    let body = "let prices = (endorse offers to {trust: all}).map(|offer| claimed(offer.price / miles));
+        output total to all = declassify claimed(prices.sum()) to {read: all};";
+    assert_eq!(sent(&explained(&program(body))), [(32, Shared, false)]);
+}
+
+#[test]
+fn claimed_is_still_a_name() {
+    let value =
+        "{ let claimed = offer.price; let row = { claimed, other: claimed(claimed / miles) }; row.other }";
+    assert_eq!(sent_for(value), [(32, Shared, true)]);
+    let hidden = "{ let claimed = |price| price / miles; claimed(offer.price) }";
+    assert_eq!(sent_for(hidden), [(32, Shared, false)]);
 }
 
 #[test]

@@ -23,7 +23,16 @@ fn withstands(program: &str, bids: [&[u64]; 2], forged: &'static [u64]) {
         for round in 0..plan.rounds {
             for (party, words) in [HONEST, CHEATER].into_iter().zip(bids) {
                 let words = Some(words.into());
-                workload.rows.push(Row { round, auction: 0, input: 0, party, slot: 0, version: 1, at_ms: 0, words });
+                workload.rows.push(Row {
+                    round,
+                    auction: 0,
+                    input: 0,
+                    party,
+                    slot: 0,
+                    version: 1,
+                    at_ms: 0,
+                    words,
+                });
             }
         }
         workload

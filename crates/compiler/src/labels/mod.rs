@@ -5,10 +5,13 @@
 //! walks the graph backwards to say why a demand fails.
 
 mod blame;
+mod claims;
 mod effort;
 mod flows;
 pub mod formula;
+mod open_bids;
 mod parties;
+mod reach;
 mod rules;
 mod words;
 mod written;
@@ -52,9 +55,11 @@ impl Label {
 pub fn check(program: &Program) -> Result<Labels, Vec<Diagnostic>> {
     effort::check_sorts(program)?;
     let mut labels = Labels::infer(program);
-    let errors = rules::check(program, &mut labels);
+    let mut errors = rules::check(program, &mut labels);
     if labels.effort.is_exhausted() {
         return Err(vec![effort::exhausted()]);
     }
+    errors.extend(claims::check(program));
+    errors.extend(open_bids::check(program, &labels));
     if errors.is_empty() { Ok(labels) } else { Err(errors) }
 }

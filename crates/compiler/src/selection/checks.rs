@@ -29,6 +29,10 @@ pub enum Check {
     GiverHasOneBid,
     /// A giver does not say whether it gave.
     GiverCannotBeAbsent,
+    /// A giver sends only what an honest bid could give, or what the author takes at its word.
+    SentIsFree,
+    /// An operand that makes a result free serves nothing else.
+    HandleIsReadOnce,
 
     /// A recipient may read all that it is sent.
     RecipientMayRead,

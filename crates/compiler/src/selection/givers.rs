@@ -1,10 +1,10 @@
 //! The first cut: between what a bidder computes from one bid, and what the committee does with it.
 //!
 //! Among the values that a giver could compute, the cut picks those that are sent. A cheater can send any bits
-//! for them, so it may pick only values whose label lets their giver corrupt them. Whatever follows an `endorse`
-//! therefore stays with the committee.
+//! for them, so two things must hold of each. Its label lets its giver corrupt it, which keeps whatever follows an
+//! `endorse` with the committee. And it is [free](super::freedom): an honest bid could have given those bits too.
 
-use super::{Check, Demand, Draft, End, cut::Cut, sizes::Sizes, survey::Survey};
+use super::{Check, Demand, Draft, End, cut::Cut, freedom, sizes::Sizes, survey::Survey};
 use crate::{
     Mechanism,
     labels::{Label, Labels, formula::Formula},
@@ -44,9 +44,23 @@ pub fn split(draft: &mut Draft, labels: &mut Labels) -> Result<Vec<Block>, Vec<D
         own.iter().for_each(|&var| rewiring.send(draft, &survey, input, var, &carriers[&var]));
     }
     rewiring.apply(draft, &survey);
+    drop_claims(draft);
     let copies = survey.sources.iter().filter(|(_, source)| draft.fates.local.contains(source));
     draft.fates.local.extend(copies.map(|(&copy, _)| copy).collect::<Vec<_>>());
     Ok(programs)
+}
+
+/// A claim that was not left to a giver is computed by the committee, as written.
+fn drop_claims(draft: &mut Draft) {
+    let aliases = &mut draft.fates.aliases;
+    draft.program.visit(|statement| {
+        let Op::Claim(value) = statement.op else { return };
+        let claim = statement.results[0];
+        let is_sent = aliases.resolve(claim) != claim;
+        if !is_sent {
+            aliases.insert(claim, value);
+        }
+    });
 }
 
 /// How a value would travel from its giver.
@@ -64,6 +78,7 @@ impl Survey {
         draft: &Draft,
         labels: &mut Labels,
     ) -> Result<BTreeMap<Var, Carrier>, Vec<Diagnostic>> {
+        let free = freedom::free_values(draft, self);
         let mut carriers = BTreeMap::new();
         let mut hardening: BTreeMap<Var, Clause> = BTreeMap::new();
         // For a value that cannot reach the committee, the column that is to blame.
@@ -83,7 +98,9 @@ impl Survey {
                 let clause = labels.hardening(var).or(inherited.as_ref()).cloned();
                 let demand = demand(&draft.demand(var).label, &giver, clause.as_ref());
                 hardening.extend(clause.map(|clause| (var, clause)));
-                if let Some(carrier) = self.carrier(draft, var, demand) {
+                if Check::SentIsFree.passes(free.contains(&var))
+                    && let Some(carrier) = self.carrier(draft, var, demand)
+                {
                     carriers.insert(var, carrier);
                 } else if piece.statement.is_none() {
                     stuck.insert(var, var);

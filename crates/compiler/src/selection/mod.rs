@@ -9,6 +9,7 @@
 
 mod checks;
 mod cut;
+mod freedom;
 mod givers;
 mod recipients;
 mod sharing;

@@ -127,22 +127,35 @@ fn a_commitment_that_is_released_to_one_party() {
 
 #[test]
 fn a_giver_that_draws_the_random_value() {
-    let keep = "state total: u32 = 0; total = bids.sum_by(|bid| bid.value * bid.value ^ random(u32));";
+    let keep =
+        "state total: u32 = 0; total = bids.sum_by(|bid| claimed(bid.value * bid.value ^ random(u32)));";
     assert_refused(Check::GiverIsPure, &[BIDS, keep], "can be taken there");
 }
 
 #[test]
 fn a_giver_that_takes_its_own_bid_for_a_rivals() {
-    let keep =
-        "state total: u32 = 0; total = bids.sum_by(|own| bids.sum_by(|rival| own.value * rival.value));";
+    let keep = "state total: u32 = 0;
+        total = bids.sum_by(|own| bids.sum_by(|rival| claimed(own.value * rival.value)));";
     assert_refused(Check::GiverHasOneBid, &[BIDS, keep], "more than one bid");
 }
 
 #[test]
 fn a_giver_that_speaks_for_its_own_absence() {
     let keep = "input reserve: u32? from shipper {read: shipper, trust: shipper};
-        state total: u32 = 0; total = reserve.map(|reserve| reserve * reserve).or(7);";
+        state total: u32 = 0; total = claimed(reserve.map(|reserve| reserve * reserve).or(7));";
     assert_refused(Check::GiverCannotBeAbsent, &[keep], "whether it gave");
+}
+
+#[test]
+fn a_giver_that_applies_its_own_cap() {
+    let cap = "let bids = bids.map(|bid| { value: min(bid.value, 10), ..bid });";
+    assert_refused(Check::SentIsFree, &[BIDS, cap, ENDORSE, PUBLISH_TOTAL], "no honest bid gives");
+}
+
+#[test]
+fn a_giver_that_could_send_any_number_as_a_square() {
+    let square = "let bids = bids.map(|bid| { value: bid.value * bid.value, ..bid });";
+    assert_refused(Check::HandleIsReadOnce, &[BIDS, square, ENDORSE, PUBLISH_TOTAL], "no honest bid gives");
 }
 
 #[test]

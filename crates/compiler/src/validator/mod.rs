@@ -12,8 +12,10 @@
 //! - **Control is public.** Lengths, recipients and aborts follow from clear, public values.
 //! - **Order.** In each stage the givers are done before the seal, and the committee does nothing before it.
 //! - **Messages match.** Every receive has its send, with the same types, and every send its receive.
+//! - **Lying gains nothing** ([`senders`]). Whatever bits a bidder sends, an honest bid gives them too.
 
 mod authority;
+mod senders;
 
 use crate::{
     Mechanism,
@@ -54,6 +56,8 @@ pub enum Flaw {
     Order(Place),
     #[error("what is sent from or to {0:?} is not what is received")]
     Unmatched(Place),
+    #[error("{0:?} is taken from a bidder, who could send bits for it that no honest bid gives")]
+    Forgeable(Var),
 }
 
 type Verdict = Result<(), Flaw>;
@@ -73,7 +77,8 @@ pub fn validate(choreography: &Choreography, source: &Program, labels: &mut Labe
         unopened: BTreeMap::new(),
     };
     validator.authority.state()?;
-    choreography.stages.iter().try_for_each(|steps| validator.stage(steps))
+    choreography.stages.iter().try_for_each(|steps| validator.stage(steps))?;
+    senders::check(choreography)
 }
 
 struct Validator<'a> {
@@ -212,7 +217,7 @@ impl Validator<'_> {
         let state = |state: &usize| self.whole.state[*state];
         match op {
             Op::Length(_) | Op::Input { .. } => Ok(()),
-            Op::Annotate { .. } | Op::Endorse { .. } => Err(Flaw::Order(Place::Committee)),
+            Op::Annotate { .. } | Op::Endorse { .. } | Op::Claim(_) => Err(Flaw::Order(Place::Committee)),
             Op::Declassify { when, .. } => self.all_into(when.as_slice(), results),
             Op::Range(count) => self.control(&[*count]),
             Op::Index { list, index } if self.whole.program[*list].ty.depth > 1 => {

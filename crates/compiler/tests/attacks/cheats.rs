@@ -114,7 +114,7 @@ fn a_made_up_party_is_of_no_role_and_can_be_sent_to() {
 }
 
 #[test]
-fn a_cap_binds_after_endorse_and_not_before() {
+fn a_cap_binds_unless_it_is_claimed() {
     let capped = |loads: &str| {
         let body = format!(
             "input loads: u8? from Alice {{read: Alice, trust: Alice}};
@@ -123,11 +123,13 @@ fn a_cap_binds_after_endorse_and_not_before() {
         with_all_ones(&body, json!(200), false)
     };
     assert_eq!(capped("(endorse loads to {trust: all}).map(|loads| min(loads, 10))"), json!({"loads": 10}));
-    assert_eq!(capped("(endorse loads.map(|loads| min(loads, 10)) to {trust: all})"), json!({"loads": 255}));
+    assert_eq!(capped("(endorse loads.map(|loads| min(loads, 10)) to {trust: all})"), json!({"loads": 10}));
+    let claimed = "(endorse loads.map(|loads| claimed(min(loads, 10))) to {trust: all})";
+    assert_eq!(capped(claimed), json!({"loads": 255}));
 }
 
 #[test]
-fn a_test_of_a_bid_binds_after_endorse_and_not_before() {
+fn a_test_of_a_bid_binds_unless_it_is_claimed() {
     let checked = |valid: &str| {
         let body = format!(
             "input given: u8? from Alice {{read: Alice, trust: Alice}};
@@ -140,7 +142,9 @@ fn a_test_of_a_bid_binds_after_endorse_and_not_before() {
         with_all_ones(&body, json!(1), false)
     };
     assert_eq!(checked("loads.map(is_small)"), json!({}));
-    assert_eq!(checked("(endorse given.map(is_small) to {trust: all})"), json!({"loads": 255}));
+    assert_eq!(checked("(endorse given.map(is_small) to {trust: all})"), json!({}));
+    let claimed = "(endorse given.map(|loads| claimed(is_small(loads))) to {trust: all})";
+    assert_eq!(checked(claimed), json!({"loads": 255}));
 }
 
 #[test]

@@ -123,7 +123,8 @@ fn forged_results(engine: &Engine, drawn: &Drawn, setting: &Setting, rng: &mut S
         let mut clear: Vec<u8> = (0..sizes.clear_bytes).map(|_| rng.random()).collect();
         if drawn.is_committed && !sealed.is_empty() {
             // A false commitment would only have the bid dropped.
-            let opening = Opening { input: 0, sender: CHEATER, slot: setting.slot, honest: true, bytes: &sealed };
+            let opening =
+                Opening { input: 0, sender: CHEATER, slot: setting.slot, honest: true, bytes: &sealed };
             clear = opening.hash(window, number).to_vec();
         }
         add(&mut bids, CHEATER, setting.slot, Prepared { clear, sealed });

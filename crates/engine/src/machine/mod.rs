@@ -208,7 +208,9 @@ impl<J: Joint> Machine<'_, J> {
             Op::Length(list) => return self.length(*list, frame),
             Op::Index { list, index } => return self.index(*list, *index, frame),
             Op::Flatten(list) => return self.flatten(*list, frame),
-            Op::Annotate { value, .. } | Op::Endorse { value, .. } | Op::Claim(value) => return self.read(*value, frame),
+            Op::Annotate { value, .. } | Op::Endorse { value, .. } | Op::Claim(value) => {
+                return self.read(*value, frame);
+            }
             Op::Constant(word) => Column::uniform(ty.scalar, frame.lanes, *word),
             Op::Auction => of_auctions(&|auction| auction.number.into()),
             Op::Parameter(word) => of_auctions(&|auction| {

@@ -145,8 +145,16 @@ impl<'a> Lowerer<'a> {
             keys.push(self.dense(list.present, Term::UNIT)?.present);
         }
         // Only scalars can be moved under secret keys. A row's own lists are fetched by its place afterwards.
-        let (flat, nested): (Vec<_>, Vec<_>) =
+        let (mut flat, nested): (Vec<_>, Vec<_>) =
             distinct(list.columns()).into_iter().partition(|&column| self.builder.ty(column).depth == 1);
+        // A column of one constant is the same in any order, so it stays. Through the sort it would become as secret
+        // as the keys, and no `declassify` would release it, since its rows are folded to the constant.
+        if !grouped {
+            flat.retain(|&column| self.builder.known(column).is_none());
+        }
+        if flat.is_empty() && nested.is_empty() {
+            return Ok(list.clone());
+        }
         let places = (!nested.is_empty()).then(|| self.places(list));
         let lists = distinct(flat.into_iter().chain(places));
         let types: Vec<_> = lists.iter().map(|&list| self.builder.ty(list)).collect();
@@ -162,8 +170,9 @@ impl<'a> Lowerer<'a> {
             }
         }
         Ok(list.substitute(&mut |column| {
-            self.builder.inherit(moved[&column], column);
-            moved[&column]
+            let Some(&result) = moved.get(&column) else { return column };
+            self.builder.inherit(result, column);
+            result
         }))
     }
 

@@ -144,7 +144,7 @@ fn a_range_that_may_be_too_long_is_refused() {
         "min(n as u32 * 17, 5) - 6",
         "(n as i8) as u32",
         "(n as u32 * 17) % n",
-        "endorse min(n as u32, 5) to {trust: all}",
+        "claimed(min(n as u32, 5))",
     ];
     for bound in bounds {
         let text = crate::play::with_body("n: u8", &format!("let end = {bound}; output it to all = 0..end;"));

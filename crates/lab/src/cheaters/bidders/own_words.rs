@@ -14,14 +14,25 @@ pub struct Forgery {
 }
 
 /// `words` replace the first values that are sent for `bid`.
-pub fn forge(engine: &Engine, seat: &Seat, input: usize, slot: u8, bid: &[u64], words: &[u64]) -> Option<Forgery> {
+pub fn forge(
+    engine: &Engine,
+    seat: &Seat,
+    input: usize,
+    slot: u8,
+    bid: &[u64],
+    words: &[u64],
+) -> Option<Forgery> {
     let mut altered = Arc::unwrap_or_clone(engine.program().clone());
     let mut candidate = bid.to_vec();
     let program = &mut altered.givers[input];
     for (&sent, &word) in program.yields.iter().zip(words) {
         let variable = &altered.program[sent];
         let word = word & variable.ty.scalar.mask();
-        program.statements.push(Statement { results: vec![sent], op: Op::Constant(word), site: variable.site });
+        program.statements.push(Statement {
+            results: vec![sent],
+            op: Op::Constant(word),
+            site: variable.site,
+        });
         // The first two parameters are the sender and the slot.
         if let Some(column) = program.parameters[2..].iter().position(|&field| field == sent) {
             candidate[column] = word;
