@@ -8,6 +8,7 @@ mod documents;
 mod lasting;
 mod processes;
 mod run;
+mod state;
 
 use std::{
     ffi::OsStr,
