@@ -246,3 +246,25 @@ fn a_bid_that_got_a_503_is_never_sent() {
     let result = agent.events("/v1/results?from=1", "").next().unwrap();
     assert_eq!(result["auctions"][0]["public"]["price"], 200);
 }
+
+#[test]
+fn a_retired_rule_says_that_it_has_ended() {
+    let (_turn, folder) = (Turn::take(), TempDir::new().unwrap());
+    let _demo =
+        serve(bulkhead("demo --serve --out demo --auctions 2 --window 3600", &[]).current_dir(&folder));
+    let demo = folder.path().join("demo");
+    let cluster = demo.join("cluster.toml");
+    let agent = Agent(demo.join("bidders/carrier-0"));
+    bulkhead("admin --cluster {} retire lane", &[&cluster]).succeeds();
+    bulkhead("admin --cluster {} close lane --round 1", &[&cluster]).succeeds();
+    let standing = agent.until("/v1/status", |status| status["latest_results"]["round"] == 1);
+
+    let status = bulkhead("status --cluster {}", &[&cluster]).succeeds();
+    assert!(status.contains("lane: retired after round 1"), "{status}\n{standing}");
+    let standing = agent.until("/v1/status", |status| status["window"].is_null());
+    assert_eq!(standing["last_round"], 1);
+    let (code, problem) = agent.ask("GET /v1/rounds/2/auctions", "");
+    assert!(code == 409 && problem.to_string().contains("retired"), "{code} {problem}");
+    assert_eq!(agent.ask("GET /v1/rounds/1/results", "").0, 200);
+    assert!(bulkhead("admin --cluster {} close lane", &[&cluster]).fails().contains("retired"));
+}
