@@ -73,6 +73,7 @@ async function send(outcome, button, path, request, isFile = false) {
 }
 
 export class Bidding {
+  #element;
   #program;
   #needed;
   #window = {};
@@ -81,6 +82,7 @@ export class Bidding {
   #auctions = null;
   #relistAt = 0;
   #isListing = false;
+  #isRetired = false;
   #bids = new Map();
   #revision = null;
   #chosen = null;
@@ -93,12 +95,14 @@ export class Bidding {
   #uploads = make("div.stack");
 
   constructor(element, program, needed) {
+    this.#element = element;
     this.#program = program;
     this.#needed = needed;
     fill(element, make("div.card", this.#listing.element), make("div.stack", this.#panel, this.#uploads));
   }
 
-  async follow({ window, bids_revision: revision }) {
+  async follow({ window, last_round: lastRound, bids_revision: revision }) {
+    if (!window && lastRound !== null) return this.#retire();
     if (!window) return;
     if (window.round !== this.#window.round || window.stage !== this.#window.stage) this.#open(window);
     if (revision !== this.#revision) {
@@ -111,6 +115,13 @@ export class Bidding {
       // Not awaited: it needs the operators, and receipts must be shown meanwhile.
       if (!this.#isListing) this.#relist(window.round);
     }
+  }
+
+  #retire() {
+    if (this.#isRetired) return;
+    this.#isRetired = true;
+    const advice = "This rule is retired, and takes no more bids. Its results can still be read.";
+    fill(this.#element, make("p.card.faint", advice));
   }
 
   async #relist(round) {

@@ -46,7 +46,7 @@ function showTrouble(heading, advice) {
   fill(byId("trouble"), make("strong", heading), " ", advice).hidden = !heading;
 }
 
-function showStatus({ cluster, operators: { total, connected, needed }, window }) {
+function showStatus({ cluster, operators: { total, connected, needed }, window, last_round: lastRound }) {
   const troubles = {
     unreachable: [
       "The cluster is unreachable.",
@@ -66,6 +66,9 @@ function showStatus({ cluster, operators: { total, connected, needed }, window }
   if (window && program) {
     closesAt = window.closes_in_ms === null ? null : performance.now() + window.closes_in_ms;
     fill(byId("window"), `${roundName(program, window)} closes`, closesAt !== null && " in");
+  } else if (!window && lastRound !== null) {
+    closesAt = undefined;
+    fill(byId("window"), `Retired after round ${lastRound}`);
   }
 }
 
@@ -83,7 +86,8 @@ async function look() {
   try {
     const status = await call("status", { patienceMs: STATUS_PATIENCE_MS });
     showStatus(status);
-    if (status.window) starting ??= start(status.operators.needed).catch(() => (starting = null));
+    const isWelcomed = status.window || status.last_round !== null;
+    if (isWelcomed) starting ??= start(status.operators.needed).catch(() => (starting = null));
     for (const view of views ?? []) {
       view.following ??= view
         .follow(status)

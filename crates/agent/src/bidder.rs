@@ -135,16 +135,27 @@ impl Bidder {
     }
 
     /// The window to bid in, and when it closes. The clock may move on from the first that is not agreed, but
-    /// only as far as the operators take bids.
-    pub fn current(&self) -> (Window, Time) {
-        let (Calendar { open, schedule }, stages) = (self.calendar.lock().0.clone(), self.stages());
+    /// only as far as the operators take bids. `None` once a retired rule's last round is over.
+    pub fn current(&self) -> Option<(Window, Time)> {
+        let calendar = self.calendar.lock().0.clone();
+        let Calendar { open, schedule, .. } = calendar;
+        let stages = self.stages();
+        if calendar.retired_before(open.round).is_some() {
+            return None;
+        }
         let mut window = open;
         while schedule.close_of(window, stages) <= self.host.now()
             && window.next(stages).round < open.round + OPEN_ROUNDS
+            && calendar.retired_before(window.next(stages).round).is_none()
         {
             window = window.next(stages);
         }
-        (window, schedule.close_of(window, stages))
+        Some((window, schedule.close_of(window, stages)))
+    }
+
+    /// Set once the rule is retired.
+    pub fn last_round(&self) -> Option<u64> {
+        self.calendar.lock().0.last_round
     }
 
     /// Refuses a window that is known to be over, or that is too far ahead.
@@ -155,6 +166,10 @@ impl Bidder {
             self.host.timeout(PATIENCE, self.read_calendar()).await.ok_or_else(Problem::unreachable)?;
         }
         let round = window.round;
+        if let Some(last) = self.calendar.lock().0.retired_before(round) {
+            let reason = format!("round {round} will never open: the rule is retired after round {last}");
+            return Err(Problem::new(StatusCode::CONFLICT, reason));
+        }
         let reason = match open() {
             open if round < open.round => format!("round {round} has closed"),
             open if window < open => format!("this stage of round {round} has closed"),
@@ -191,7 +206,9 @@ impl Bidder {
         let heard = self.client.calendar().await;
         let mut calendar = self.calendar.lock();
         let open = heard.open.max(calendar.0.open);
-        *calendar = (Calendar { open, ..heard }, self.host.now());
+        // A retirement is final, though the operators that answered this time may be behind.
+        let last_round = calendar.0.last_round.or(heard.last_round);
+        *calendar = (Calendar { open, last_round, ..heard }, self.host.now());
         self.listings.lock().retain(|round, _| *round >= open.round);
     }
 
@@ -207,7 +224,7 @@ impl Bidder {
     async fn stay_ready(&self) -> Infallible {
         let mut ready = None;
         loop {
-            let (window, _) = self.current();
+            let Some((window, _)) = self.current() else { return std::future::pending().await };
             let preparing = async {
                 self.listing(window.round).await.ok()?;
                 self.client.take_stock(window).await;

@@ -10,8 +10,10 @@ use utoipa::ToSchema;
 pub struct Status {
     cluster: Reach,
     operators: Operators,
-    /// Null until the operators have first answered.
+    /// Null until the operators have first answered, and again once a retired rule's last round is over.
     window: Option<OpenWindow>,
+    /// Null unless the rule is retired. No round after this one will open.
+    last_round: Option<u64>,
     /// The last window of which there are results.
     latest_results: Option<PastWindow>,
     /// Changes whenever the status of some bid may have.
@@ -70,7 +72,8 @@ impl Seat {
                 connected: bidder.map_or(0, |bidder| bidder.client.reachable().len()),
                 needed: Committee::of_size(self.operators).map_or(0, Committee::quorum),
             },
-            window: bidder.map(Bidder::open_window),
+            window: bidder.and_then(Bidder::open_window),
+            last_round: bidder.and_then(Bidder::last_round),
             latest_results: bidder
                 .and_then(|bidder| bidder.archive.latest())
                 .map(|Window { round, stage, .. }| PastWindow { round, stage }),
@@ -80,9 +83,9 @@ impl Seat {
 }
 
 impl Bidder {
-    fn open_window(&self) -> OpenWindow {
-        let (window, close) = self.current();
+    fn open_window(&self) -> Option<OpenWindow> {
+        let (window, close) = self.current()?;
         let closes_in_ms = (close != Time::NEVER).then(|| close.since(self.host.now()).as_millis() as u64);
-        OpenWindow { round: window.round, stage: window.stage, closes_in_ms }
+        Some(OpenWindow { round: window.round, stage: window.stage, closes_in_ms })
     }
 }

@@ -49,11 +49,14 @@ impl Client {
                 _ => None,
             });
             let schedule = repeated(calendars.clone().map(|it| it.schedule), committee.witnesses())?;
+            // On fewer words than these, cheaters could tell a bidder to stop bidding.
+            let last_round =
+                repeated(calendars.clone().filter_map(|it| it.last_round), committee.witnesses());
             let mut open: Vec<_> = calendars.map(|calendar| calendar.open).collect();
             open.sort_unstable();
             // Of a quorum or more, this one has an honest answer at or above it, and one at or below.
             let middle = *open.get(open.len().checked_sub(committee.witnesses())?)?;
-            (open.len() >= committee.quorum()).then_some(Calendar { open: middle, schedule })
+            (open.len() >= committee.quorum()).then_some(Calendar { open: middle, schedule, last_round })
         };
         let is_answer = |reply: &Reply| matches!(reply, Reply::Calendar(_));
         self.0.board.ask_all(&Request::Calendar, is_answer).until(judge).await

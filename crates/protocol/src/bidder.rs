@@ -122,4 +122,13 @@ pub struct Calendar {
     /// The earliest window that is not agreed.
     pub open: Window,
     pub schedule: Schedule,
+    /// Set once the deployment is retired. After this round, `open` is a window that will never open.
+    pub last_round: Option<u64>,
+}
+
+impl Calendar {
+    /// The deployment's last round, if `round` comes after it and so will never open.
+    pub fn retired_before(&self, round: u64) -> Option<u64> {
+        self.last_round.filter(|last| *last < round)
+    }
 }

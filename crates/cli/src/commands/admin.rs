@@ -198,6 +198,12 @@ impl Office {
                 ensure!(usize::from(stage) < stages, "the program's last stage is {}", stages - 1);
                 let window @ Window { round, stage, .. } =
                     round.map_or(open, |round| Window { round, stage, ..open });
+                if let Some(last) = deployment.last_round() {
+                    ensure!(
+                        round <= last,
+                        "round {round} will never open: the rule is retired after round {last}"
+                    );
+                }
                 self.admin.close(window).await;
                 Ok(format!("closing round {round}, stage {stage}"))
             }

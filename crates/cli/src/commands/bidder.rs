@@ -152,7 +152,8 @@ impl Bidder {
 
     /// The chosen round's window for this stage, or else the first that has not closed; and when it closes.
     async fn window(&self, stage: Option<u8>) -> Result<(Window, Time)> {
-        let Calendar { open, schedule } = self.patiently(self.client.calendar()).await?;
+        let calendar = self.patiently(self.client.calendar()).await?;
+        let Calendar { open, schedule, .. } = calendar;
         let stages = self.client.program().form.stages;
         let close = |window| schedule.close_of(window, stages);
         let mut window = Window { stage: stage.unwrap_or(stages - 1), ..open };
@@ -161,6 +162,7 @@ impl Bidder {
         } else if window < open || close(window) < self.host.now() {
             window.round += 1;
         }
+        check_not_retired(&calendar, window.round)?;
         Ok((window, close(window)))
     }
 
@@ -240,10 +242,12 @@ impl Bidder {
 
     async fn results(&self, follow: bool, all: bool) -> Result<()> {
         let stages = self.client.program().form.stages;
-        let open = self.patiently(self.client.calendar()).await?.open;
+        let calendar = self.patiently(self.client.calendar()).await?;
+        let open = calendar.open;
         let chosen = self.round.map(|round| Window { round, stage: 0, ..open });
         let mut window = chosen.or(self.client.first_unread()).unwrap_or(open);
         ensure!(window.round <= open.round + 1, "round {} has not opened", window.round);
+        check_not_retired(&calendar, window.round)?;
         let focus = if all { Focus::EVERYTHING } else { Focus::OWN };
         loop {
             let published = match self.client.results(window, &focus).await {
@@ -260,6 +264,11 @@ impl Bidder {
             }
             window = window.next(stages);
             if !follow && (chosen.is_none() || window.stage == 0) {
+                return Ok(());
+            }
+            // A retirement comes at least one round before the end, so asking once a window finds it in time.
+            if let Some(last) = self.client.calendar().await.retired_before(window.round) {
+                eprintln!("The rule is retired, and round {last} was its last.");
                 return Ok(());
             }
         }
@@ -289,4 +298,11 @@ impl Bidder {
         }
         Ok(())
     }
+}
+
+fn check_not_retired(calendar: &Calendar, round: u64) -> Result<()> {
+    if let Some(last) = calendar.retired_before(round) {
+        bail!("round {round} will never open: the rule is retired after round {last}");
+    }
+    Ok(())
 }

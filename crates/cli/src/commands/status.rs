@@ -112,7 +112,7 @@ fn peer(peer: &PeerStatus) -> String {
 }
 
 fn deployment(
-    DeploymentStatus { name, open, closes, auctions, published, .. }: &DeploymentStatus,
+    DeploymentStatus { name, open, closes, last_round, auctions, published, .. }: &DeploymentStatus,
     now: Time,
 ) -> String {
     let state = match closes.map(|unix_micros| Time { unix_micros }) {
@@ -123,7 +123,15 @@ fn deployment(
     let results = published.map_or("no results yet".into(), |window| {
         format!("results up to round {}, stage {}", window.round, window.stage)
     });
-    format!("{name}: round {}, stage {} ({auctions} auctions) {state}; {results}", open.round, open.stage)
+    let ending = match *last_round {
+        Some(last) if last < open.round => return format!("{name}: retired after round {last}; {results}"),
+        Some(last) => format!("; retires after round {last}"),
+        None => String::new(),
+    };
+    format!(
+        "{name}: round {}, stage {} ({auctions} auctions) {state}; {results}{ending}",
+        open.round, open.stage
+    )
 }
 
 fn worker(WorkerStatus { address, alive, draining, shards, serving, counters }: &WorkerStatus) -> String {

@@ -267,4 +267,13 @@ fn a_retired_rule_says_that_it_has_ended() {
     assert!(code == 409 && problem.to_string().contains("retired"), "{code} {problem}");
     assert_eq!(agent.ask("GET /v1/rounds/1/results", "").0, 200);
     assert!(bulkhead("admin --cluster {} close lane", &[&cluster]).fails().contains("retired"));
+
+    // The agent holds its own folder, so another bidder's commands are tried.
+    let home = folder.path().join("other");
+    let key = bulkhead("bidder {} init --cluster {} --deployment lane", &[&home, &cluster]).succeeds();
+    let admission = format!("carrier-99={}", key.split_whitespace().last().unwrap());
+    bulkhead("admin --cluster {} admit lane {}", &[&cluster, &admission]).succeeds();
+    for command in ["bidder {} auctions", "bidder {} results"] {
+        assert!(bulkhead(command, &[&home]).fails().contains("retired after round 1"), "{command}");
+    }
 }

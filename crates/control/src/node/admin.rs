@@ -112,6 +112,7 @@ impl Node {
             closes: Some(deployment.close_of(open))
                 .filter(|close| *close != Time::NEVER)
                 .map(|close| close.unix_micros),
+            last_round: deployment.last_round(),
             auctions: deployment.auctions(open.round).len() as u64,
             published: self.series.get(&deployment.id).and_then(Series::published),
         }

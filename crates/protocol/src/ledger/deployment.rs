@@ -95,6 +95,11 @@ impl Deployment {
         self.first_future_round
     }
 
+    /// Once the deployment is retired, the last round that takes bids. No later one will ever open.
+    pub fn last_round(&self) -> Option<u64> {
+        self.retired.then(|| self.first_future_round - 1)
+    }
+
     /// Every window that is agreed or open, in order.
     pub fn windows(&self) -> impl Iterator<Item = Window> {
         std::iter::successors(Some(self.first_remembered), |window| Some(self.after(*window)))
@@ -171,6 +176,10 @@ impl Deployment {
         let next_seal = self.seals.range(start.shard(0)..).next();
         let is_sealed = next_seal.is_some_and(|(shard, _)| shard.window.round == round);
         require(start >= self.first_open && !is_sealed, "the round has closed")?;
+        require(
+            self.last_round().is_none_or(|last| round <= last),
+            "the deployment is retired before that round",
+        )?;
         let fit = |words: &Vec<u64>| words.len() == self.program.form.parameters;
         require(parameters.iter().all(fit), "an auction has the wrong number of parameters")?;
         match self.auctions(round).len().cmp(&(first as usize)) {

@@ -81,9 +81,11 @@ fn welcome(view: &View, deployment: &str, key: &PublicKey) -> Option<Welcome> {
 fn fact(view: &View, account: &Account, request: Request) -> Option<Reply> {
     let deployment = view.deployment(account.deployment);
     match request {
-        Request::Calendar => {
-            Some(Reply::Calendar(Calendar { open: deployment.first_open(), schedule: deployment.schedule }))
-        }
+        Request::Calendar => Some(Reply::Calendar(Calendar {
+            open: deployment.first_open(),
+            schedule: deployment.schedule,
+            last_round: deployment.last_round(),
+        })),
         Request::PadKeys { epoch } => {
             let keys = match view.seeds.get(&epoch) {
                 Some(seeds) => codec::encode(&seeds.pad_keys(deployment.id, account.party)),
