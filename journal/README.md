@@ -80,3 +80,5 @@ If you read only five, read 01, 21, 33, 40 and 71.
 | [96](96-the-last-check.md) | The last check |
 | [114](114-no-quota-loses-a-saved-sheet.md) | No quota loses a saved sheet |
 | [106](106-a-validator-that-agreed-with-itself.md) | A validator that agreed with itself |
+| [109](109-state-belongs-to-a-key.md) | State belongs to a key |
+| [110](110-a-retired-rule.md) | A retired rule |

@@ -244,6 +244,19 @@ test("a form warns of an input that others may read", async (context) => {
   await see("#panel form", /^alice_fleetvalueSeal and send/);
 });
 
+test("a retired rule says so, and its results can still be read", async (context) => {
+  const { page, see, tab, folder } = await visit(context, "--auctions", "2");
+  const admin = (...words) =>
+    promisify(execFile)(bulkhead, ["admin", "--cluster", join(folder, "cluster.toml"), ...words]);
+  await admin("retire", "lane");
+  await admin("close", "lane", "--round", "1");
+  await see("#window", "Retired after round 1");
+  await page.reload();
+  await see("#bidding", "This rule is retired");
+  await tab("Results");
+  await see("#results", "Round 1");
+});
+
 const examples = readdirSync(join(root, "examples"), { recursive: true }).filter((name) =>
   name.endsWith(".bh"),
 );

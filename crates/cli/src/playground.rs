@@ -165,8 +165,10 @@ impl Playground {
         let (auctions, bids, seed) = (self.auctions, self.bids, self.seed.wrapping_add(round));
         let freight =
             Tidewater { auctions, bids, seed, carriers: MEMBERS, shippers: MEMBERS, ..Tidewater::default() };
-        let anything = Arbitrary { rounds: 1, auctions, seed, members: MEMBERS, ..Arbitrary::default() };
         let interface = self.rule.interface();
+        // State is only seen to last if the same keys come back.
+        let seed = if interface.state_key.is_some() { self.seed } else { seed };
+        let anything = Arbitrary { rounds: 1, auctions, seed, members: MEMBERS, ..Arbitrary::default() };
         freight.generate(interface).unwrap_or_else(|_| anything.generate(interface))
     }
 }

@@ -143,6 +143,7 @@ fn a_bidder_computes_nothing_that_only_another_may_sway() {
             let fuel: u32 {trust: theirs.sender} = endorse mine.fuel to {trust: all};
             fuel * fuel
         }));
+        state per ();
         state last: u32 = 0;
         last = sums.flatten().sum();";
     assert_eq!(sent(&explained(&program(body))), [(32, Shared, false)]);

@@ -8,7 +8,7 @@ use bulkhead_engine::Engine;
 use bulkhead_language::{Diagnostic, Source, interface, scalar::Scalar};
 use bulkhead_primitives::{Party, codec};
 use bulkhead_protocol::{
-    form::{Form, Giver, InputForm},
+    form::{Form, Giver, InputForm, KeyWord},
     motion::Program,
 };
 use bulkhead_sharing::Shape;
@@ -63,10 +63,12 @@ fn form(engine: &Engine) -> Form {
         sealed_bytes: engine.sizes(index).sealed_bytes,
     };
     let parameters = interface.parameter_shape().columns();
+    let key_word = |&index: &usize| KeyWord { index, max: parameters[index].scalar.mask() };
     Form {
         stages: interface.stages.len() as u8,
         parameters: parameters.len(),
         party_words: (0..parameters.len()).filter(|word| parameters[*word].scalar == Scalar::Party).collect(),
+        state_key: interface.state_key.as_ref().map(|words| words.iter().map(key_word).collect()),
         inputs: interface.inputs.iter().enumerate().map(input).collect(),
     }
 }

@@ -119,7 +119,7 @@ impl Joint for Untimed {
         self.spent += start.elapsed();
     }
 
-    fn carry_pad(&mut self, which: Carry, auction: AuctionId, bytes: usize, to: &mut Rows) {
-        self.plain.carry_pad(which, auction, bytes, to);
+    fn carry_pad(&mut self, which: Carry, number: u64, bytes: usize, to: &mut Rows) {
+        self.plain.carry_pad(which, number, bytes, to);
     }
 }

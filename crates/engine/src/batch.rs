@@ -17,15 +17,8 @@ pub struct Auction {
     pub parameters: Vec<u64>,
     /// Who equivocated in this auction and window, in bidder order. Their bids may stay in the tables.
     pub equivocators: Vec<Party>,
-    /// What the previous window left for this auction's number; empty if it left nothing.
+    /// What the previous window left for this auction; empty if it left nothing. See [`crate::Engine::hand_out`].
     pub carry: Vec<u8>,
-}
-
-impl Auction {
-    /// One that an earlier round had, and this one has not.
-    pub fn unlisted(number: AuctionId, carry: Vec<u8>) -> Self {
-        Self { number, carry, ..Self::default() }
-    }
 }
 
 /// The standing bids for one input: auction by auction as in the batch, and within each in bidder order.

@@ -27,6 +27,7 @@ mod segments;
 pub use batch::{Auction, Batch, Bids, Cleared, Prepared, Seat};
 pub use bulkhead_circuit::Shape;
 pub use commitment::Opening;
+pub use committee::Dormant;
 pub use estimate::Estimate;
 pub use layout::Sizes;
 pub use rehearsal::{Rehearsal, rehearse, rehearse_with};

@@ -1,6 +1,6 @@
 //! A whole workload through the givers', the committee's and the recipients' programs, in one process.
 
-use crate::{Auction, Batch, Bids, Cleared, Engine, Error, Prepared, Seat};
+use crate::{Auction, Batch, Bids, Cleared, Dormant, Engine, Error, Prepared, Seat};
 use bulkhead_language::interpreter::Verdict;
 use bulkhead_primitives::{AuctionId, Digest, Outcome, Party, Window};
 use bulkhead_sharing::{InTheClear, Joint};
@@ -35,10 +35,8 @@ pub fn rehearse_with<J: Joint>(
         lines.extend(workload.listings(round).iter().map(|listing| Line::new(round, listing.auction)));
         for stage in (0..).take(interface.stages.len()) {
             let mut batch = engine.batch_of(workload, Window { deployment: 0, round, stage })?;
-            let mut inherited = std::mem::take(&mut carries).into_iter();
-            batch.auctions.iter_mut().zip(&mut inherited).for_each(|(auction, carry)| auction.carry = carry);
-            let unlisted = (batch.auctions.len() as AuctionId..).zip(inherited);
-            let unlisted: Vec<_> = unlisted.map(|(number, carry)| Auction::unlisted(number, carry)).collect();
+            let unclaimed = engine.hand_out(std::mem::take(&mut carries), &mut batch.auctions)?;
+            let dormant = Dormant::numbered(unclaimed, batch.auctions.len(), 0, 1);
             let mut joint = joint(joints.len() as u64);
             let endings = block_on(engine.clear(&batch, &mut joint))?;
             for ((auction, Cleared { outcome, carry }), line) in
@@ -48,7 +46,7 @@ pub fn rehearse_with<J: Joint>(
                 line.record(interface, engine.verdict(batch.window, auction, outcome, unmask)?);
                 carries.push(carry);
             }
-            carries.extend(block_on(engine.pass_on(&unlisted, &mut joint))?);
+            carries.extend(block_on(engine.pass_on(&dormant, &mut joint))?);
             joints.push(joint);
         }
     }

@@ -36,10 +36,12 @@ pub enum LinkKind {
     Joint,
     /// Between one operator's workers.
     Sibling,
+    /// Between any two workers, for the lasting state of another shard.
+    Carry,
 }
 
 impl LinkKind {
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::Bidder,
         Self::Admin,
         Self::Feed,
@@ -48,6 +50,7 @@ impl LinkKind {
         Self::Counterpart,
         Self::Joint,
         Self::Sibling,
+        Self::Carry,
     ];
 
     /// Its name in TLS's application-layer protocol negotiation (ALPN, RFC 7301).
@@ -61,6 +64,7 @@ impl LinkKind {
             Self::Counterpart => "bulkhead-counterpart/1",
             Self::Joint => "bulkhead-joint/1",
             Self::Sibling => "bulkhead-sibling/1",
+            Self::Carry => "bulkhead-carry/1",
         }
     }
 }

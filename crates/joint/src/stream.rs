@@ -166,11 +166,11 @@ impl Joint for Stream {
         self.pads.of(recipient).output_pad(self.name.shard.window, auction, bytes, to);
     }
 
-    fn carry_pad(&mut self, which: Carry, auction: AuctionId, bytes: usize, to: &mut Rows) {
+    fn carry_pad(&mut self, which: Carry, number: u64, bytes: usize, to: &mut Rows) {
         let pads = match which {
             Carry::Read => self.carry_read.as_deref().expect("a window that reads a carry is given its pads"),
             Carry::Write => &self.carry_write,
         };
-        pads.pad(auction, bytes, to);
+        pads.pad(number, bytes, to);
     }
 }

@@ -3,6 +3,7 @@
 use crate::{ir::Type, scalar::Scalar};
 use bulkhead_primitives::{Committee, Party};
 use serde::{Deserialize, Serialize};
+use std::ops::Range;
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Interface {
@@ -13,6 +14,9 @@ pub struct Interface {
     pub roles: Vec<Role>,
     /// Public, and given for each auction. They travel as words: each one's [`Shape::columns`] in turn.
     pub parameters: Vec<Field>,
+    /// The places of the parameters' words that make up the key of lasting state, rising. State passes to the
+    /// next auction with the same key, and no round has two such. A program that has state has a key.
+    pub state_key: Option<Vec<usize>>,
     /// The name of each stage. There is at least one.
     pub stages: Vec<String>,
     pub inputs: Vec<Input>,
@@ -114,7 +118,40 @@ impl Shape {
     }
 }
 
+/// What one set of lasting state belongs to: the words of some of an auction's parameters.
+pub type StateKey = Vec<u64>;
+
+/// The line of source that makes a key of these parameters.
+pub fn state_key_line(names: &[&str]) -> String {
+    if names.is_empty() { "state per ();".into() } else { format!("state per {};", names.join(", ")) }
+}
+
 impl Interface {
+    /// Each parameter, with the places of its words.
+    pub fn parameter_words(&self) -> impl Iterator<Item = (&Field, Range<usize>)> {
+        let mut end = 0;
+        self.parameters.iter().map(move |field| {
+            let start = end;
+            end += field.shape.columns().len();
+            (field, start..end)
+        })
+    }
+
+    /// Whether this word of the parameters is part of the key of lasting state.
+    pub fn is_in_state_key(&self, word: usize) -> bool {
+        self.state_key.as_ref().is_some_and(|words| words.contains(&word))
+    }
+
+    /// The parameters that make up the key of lasting state, with the places of their words.
+    pub fn state_key_parameters(&self) -> impl Iterator<Item = (&Field, Range<usize>)> {
+        self.parameter_words().filter(|(_, words)| self.is_in_state_key(words.start))
+    }
+
+    /// The key of an auction with these parameters. It is empty if the program declares none.
+    pub fn state_key_of(&self, parameters: &[u64]) -> StateKey {
+        self.state_key.iter().flatten().filter_map(|&word| parameters.get(word).copied()).collect()
+    }
+
     /// Whether `party` is this giver, in an auction with these parameters.
     pub fn is_giver(&self, giver: Giver, party: Party, parameters: &[u64]) -> bool {
         match giver {

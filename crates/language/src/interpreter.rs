@@ -47,7 +47,7 @@ pub struct Auction<'a> {
 pub type Watcher<'a> = &'a dyn Fn(&Statement, &[Value]);
 
 impl<'a> Auction<'a> {
-    /// `state` is what the last auction of this number left, if there was one.
+    /// `state` is what the last auction with the same key left, if there was one.
     pub fn new(
         program: &'a Program,
         number: AuctionId,
@@ -101,7 +101,7 @@ impl<'a> Auction<'a> {
         &self.values[var.index()]
     }
 
-    /// What to start from in the next round.
+    /// What the next auction with the same key starts from.
     pub fn into_state(self) -> Vec<u64> {
         self.state
     }

@@ -42,7 +42,13 @@ pub fn ledger(shards: u16) -> Ledger {
         source: String::new(),
         options: Bytes::new(),
         hash: Digest::ZERO,
-        form: Form { stages: 1, parameters: 1, party_words: vec![0], inputs: vec![offers, terms] },
+        form: Form {
+            stages: 1,
+            parameters: 1,
+            party_words: vec![0],
+            state_key: None,
+            inputs: vec![offers, terms],
+        },
         shards,
         shape: bulkhead_sharing::Shape::SMALL,
     });

@@ -10,7 +10,18 @@ pub struct Form {
     pub parameters: usize,
     /// Which of those words are parties.
     pub party_words: Vec<usize>,
+    /// Which of them make up the key of lasting state, if the program declares one.
+    pub state_key: Option<Vec<KeyWord>>,
     pub inputs: Vec<InputForm>,
+}
+
+/// One word of the key of lasting state.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyWord {
+    /// Among the words of an auction's parameters.
+    pub index: usize,
+    /// The largest word that its type has.
+    pub max: u64,
 }
 
 impl Form {

@@ -34,14 +34,46 @@ pub struct Record {
     pub carry: Carry,
 }
 
-/// What each of a shard's auctions hands on to the next window, in order, and after them the state of those
-/// that only earlier rounds listed. Its secrets are under a pad.
+/// What each of a shard's auctions hands on to the next window, in order, and after them the state of the keys
+/// that were last listed in this shard and are not in this round. Its secrets are under a pad.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Carry(pub Vec<Bytes>);
 
 impl Carry {
+    /// A page ends with the entry that brings it to this size.
+    const PAGE_BYTES: usize = 256 << 10;
+
+    /// Another shard takes a carry page by page, and checks each before it asks for the next.
+    pub fn pages(&self) -> Vec<&[Bytes]> {
+        let mut pages = Vec::new();
+        let mut start = 0;
+        let mut page_bytes = 0;
+        for (index, entry) in self.0.iter().enumerate() {
+            page_bytes += 1 + entry.len();
+            if page_bytes >= Self::PAGE_BYTES || index + 1 == self.0.len() {
+                pages.push(&self.0[start..=index]);
+                start = index + 1;
+                page_bytes = 0;
+            }
+        }
+        pages
+    }
+
+    pub fn page_digest(page: &[Bytes]) -> Digest {
+        Digest::of("carry page", &page)
+    }
+
+    pub fn page_digests(&self) -> Vec<Digest> {
+        self.pages().into_iter().map(Self::page_digest).collect()
+    }
+
+    /// The digest of a carry whose pages have these digests.
+    pub fn digest_of_pages(pages: &[Digest]) -> Digest {
+        Digest::of("carry", &pages)
+    }
+
     pub fn digest(&self) -> Digest {
-        Digest::of("carry", self)
+        Self::digest_of_pages(&self.page_digests())
     }
 }
 
@@ -116,5 +148,19 @@ impl Record {
         claims.is_some_and(|claims| {
             claims.chunks(1024).all(|some| !verify_together(some, random).contains(&false))
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_pages_of_a_carry_are_bounded_and_hold_all_of_it() {
+        let carry = Carry((0..=255).map(|byte| vec![byte; 3_000].into()).collect());
+        let pages = carry.pages();
+        assert_eq!(pages.iter().map(|page| page.len()).collect::<Vec<_>>(), [88, 88, 80]);
+        assert_eq!(pages.concat(), carry.0);
+        assert!(Carry::default().pages().is_empty());
     }
 }

@@ -57,8 +57,8 @@ impl Joint for InTheClear {
         self.open_output(recipient, auction, to.grow(bytes)[0]);
     }
 
-    fn carry_pad(&mut self, which: Carry, auction: AuctionId, bytes: usize, to: &mut Rows) {
+    fn carry_pad(&mut self, which: Carry, number: u64, bytes: usize, to: &mut Rows) {
         let reader = self.window + u64::from(which == Carry::Write);
-        fill(&("carry", reader, auction), to.grow(bytes)[0]);
+        fill(&("carry", reader, number), to.grow(bytes)[0]);
     }
 }

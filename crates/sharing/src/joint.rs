@@ -1,7 +1,7 @@
 use crate::{Rows, Shares};
 use bulkhead_primitives::{AuctionId, Party};
 
-/// Which of an auction's two carry pads is meant.
+/// Which window's carry pads are meant.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Carry {
     /// The pad under which the previous window left its secrets.
@@ -29,7 +29,8 @@ pub trait Joint: Send {
     /// A pad always starts at its beginning, so it must mask one string only.
     fn output_pad(&mut self, recipient: Party, auction: AuctionId, bytes: usize, to: &mut Rows);
 
-    /// Appends shares of the first `bytes` of one of this auction's pads that nobody holds.
+    /// Appends shares of the first `bytes` of a pad that nobody holds. All of a window's shards draw on one
+    /// series of them, by `number`.
     /// A pad always starts at its beginning, so it must mask one string only.
-    fn carry_pad(&mut self, which: Carry, auction: AuctionId, bytes: usize, to: &mut Rows);
+    fn carry_pad(&mut self, which: Carry, number: u64, bytes: usize, to: &mut Rows);
 }

@@ -109,9 +109,9 @@ impl PadShares {
 }
 
 impl CarryPads {
-    /// Appends shares of the first `bytes` of an auction's pad.
-    pub fn pad(&self, auction: AuctionId, bytes: usize, to: &mut Rows) {
-        self.0.add_to(u128::from(auction) << 64, to.grow(bytes));
+    /// Appends shares of the first `bytes` of the window's pad with this number.
+    pub fn pad(&self, number: u64, bytes: usize, to: &mut Rows) {
+        self.0.add_to(u128::from(number) << 64, to.grow(bytes));
     }
 }
 

@@ -1,13 +1,14 @@
 //! What workers send each other. Bidders' and control nodes' messages are in `bulkhead_protocol`.
 
 use bulkhead_host::{Limits, LinkKind};
-use bulkhead_primitives::{DeploymentId, Party, Signed, Window, codec};
+use bulkhead_primitives::{DeploymentId, Party, Shard, Signed, Window, codec};
 use bulkhead_protocol::{bidder::MAX_REQUEST_BYTES, record::Piece, results::Cleared};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub const COUNTERPART_LIMITS: Limits =
     Limits { kind: LinkKind::Counterpart, frame_bytes: 4 << 20, queue_bytes: 16 << 20 };
+pub const CARRY_LIMITS: Limits = Limits { kind: LinkKind::Carry, frame_bytes: 4 << 20, queue_bytes: 1 << 10 };
 pub const JOINT_LIMITS: Limits = Limits {
     kind: LinkKind::Joint,
     frame_bytes: bulkhead_joint::MAX_FRAME_BYTES + 64,
@@ -28,6 +29,8 @@ pub enum Greeting {
     Sibling,
     /// From a sibling that served this shard before, and offers its journals.
     Bequest { deployment: DeploymentId, index: u16 },
+    /// From any operator's worker for another shard, which wants the lasting state that this one left.
+    Carry(Shard),
 }
 
 impl Greeting {
@@ -37,6 +40,7 @@ impl Greeting {
             Self::Counterpart { .. } => LinkKind::Counterpart,
             Self::Joint { .. } => LinkKind::Joint,
             Self::Sibling | Self::Bequest { .. } => LinkKind::Sibling,
+            Self::Carry(_) => LinkKind::Carry,
         }
     }
 }

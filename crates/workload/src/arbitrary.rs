@@ -1,6 +1,7 @@
 //! A workload for any program, drawn from its types alone.
 //!
 //! It leans towards what breaks rules: ties, the ends of each range, silence, replacements and withdrawals.
+//! Keys of lasting state come, go and return under other numbers.
 
 use crate::{Listing, Row, Workload};
 use bulkhead_language::{
@@ -8,12 +9,17 @@ use bulkhead_language::{
     scalar::Scalar,
 };
 use bulkhead_primitives::Party;
-use rand::{RngExt, SeedableRng, rngs::StdRng};
+use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+
+/// How often an auction's parameters are drawn, before we take it that no key is left.
+const KEY_ATTEMPTS: usize = 64;
+/// The share of auctions that take up the key of an earlier one.
+const RETURNING_KEYS: f64 = 0.8;
 
 #[derive(Debug, Clone, Copy, PartialEq)]
 pub struct Arbitrary {
     pub rounds: u64,
-    /// In each round.
+    /// In each round, or fewer if the program's state does not have so many keys.
     pub auctions: u32,
     /// Of each family.
     pub members: u32,
@@ -48,12 +54,15 @@ impl Arbitrary {
             rows: Vec::new(),
         };
         let mut draw = Draw { plan: self, rng: StdRng::seed_from_u64(self.seed), workload };
-        for (round, auction) in
-            (0..self.rounds).flat_map(|round| (0..self.auctions).map(move |auction| (round, auction)))
-        {
-            let listing = Listing { round, auction, parameters: draw.words(&interface.parameter_shape()) };
-            interface.inputs.iter().enumerate().for_each(|(index, input)| draw.bids(&listing, index, input));
-            draw.workload.auctions.push(listing);
+        for round in 0..self.rounds {
+            for auction in 0..self.auctions {
+                let Some(parameters) = draw.parameters(interface, round) else { break };
+                let listing = Listing { round, auction, parameters };
+                for (index, input) in interface.inputs.iter().enumerate() {
+                    draw.bids(&listing, index, input);
+                }
+                draw.workload.auctions.push(listing);
+            }
         }
         draw.workload
     }
@@ -66,6 +75,30 @@ struct Draw<'a> {
 }
 
 impl Draw<'_> {
+    /// The parameters of one more auction in a round; `None` if the round has every key already.
+    fn parameters(&mut self, interface: &Interface, round: u64) -> Option<Vec<u64>> {
+        let shape = interface.parameter_shape();
+        let Some(key_words) = &interface.state_key else { return Some(self.words(&shape)) };
+        for _ in 0..KEY_ATTEMPTS {
+            let mut parameters = self.words(&shape);
+            let listed = self.workload.listings(round);
+            let earlier_rounds = &self.workload.auctions[..self.workload.auctions.len() - listed.len()];
+            if self.rng.random_bool(RETURNING_KEYS)
+                && let Some(earlier) = earlier_rounds.choose(&mut self.rng)
+            {
+                for &word in key_words {
+                    parameters[word] = earlier.parameters[word];
+                }
+            }
+            let has_same_key =
+                |other: &Listing| key_words.iter().all(|&word| other.parameters[word] == parameters[word]);
+            if !listed.iter().any(has_same_key) {
+                return Some(parameters);
+            }
+        }
+        None
+    }
+
     fn bids(&mut self, listing: &Listing, index: usize, input: &Input) {
         let may_give =
             |party: &Party| self.workload.interface.may_give(input, *party, 0, &listing.parameters);

@@ -7,6 +7,7 @@ use bulkhead_language::{
 };
 use bulkhead_primitives::Party;
 use rand::{Rng, SeedableRng, rngs::StdRng};
+use std::collections::BTreeMap;
 
 /// What is left of one stage of one auction once versions and withdrawals are resolved.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -41,17 +42,20 @@ impl<'a> Standing<'a> {
 }
 
 /// One line for each auction, in order. Rows that operators would refuse are ignored.
+/// The auctions must pass [`crate::check_state_keys`], as those that are read or drawn here do.
 /// The seed matters only to a program that [`Program::is_random`].
 pub fn evaluate(program: &Program, workload: &Workload, seed: u64) -> Vec<Line> {
     let mut rng = StdRng::seed_from_u64(seed);
     let mut rows: Vec<_> = workload.rows.iter().collect();
     rows.sort_by_key(|row| (row.round, row.auction));
 
-    let (mut lines, mut states) = (Vec::new(), Vec::new());
+    let mut lines = Vec::new();
+    let mut states = BTreeMap::new();
     for round in 0..workload.rounds {
-        let mut inherited = std::mem::take(&mut states).into_iter();
         for listing in workload.listings(round) {
-            let mut auction = Auction::new(program, listing.auction, &listing.parameters, inherited.next());
+            let key = program.interface.state_key_of(&listing.parameters);
+            let mut auction =
+                Auction::new(program, listing.auction, &listing.parameters, states.remove(&key));
             let mut line = Line::new(round, listing.auction);
             for stage in (0..).take(program.stages.len()) {
                 let admitted = rows_of(&rows, listing).iter().copied().filter(|row| {
@@ -62,10 +66,9 @@ pub fn evaluate(program: &Program, workload: &Workload, seed: u64) -> Vec<Line> 
                 let Standing { bids, equivocators } = Standing::of(admitted);
                 line.record(&program.interface, auction.stage(&bids, &equivocators, &mut || rng.next_u64()));
             }
-            states.push(auction.into_state());
+            states.insert(key, auction.into_state());
             lines.push(line);
         }
-        states.extend(inherited);
     }
     lines
 }

@@ -3,7 +3,7 @@
 //! The CSV files are [`table`]s whose columns come in a fixed order. `window_ms` is one number, or one for each stage.
 
 use crate::{
-    Listing, Row, Workload,
+    Listing, Row, Workload, check_state_keys,
     table::{self, Table, fields, header},
 };
 use bulkhead_language::interface::{Field, Interface};
@@ -161,7 +161,9 @@ impl Workload {
         let mut numbered =
             self.auctions.chunk_by(|a, b| a.round == b.round).flat_map(|round| round.iter().zip(0..));
         match numbered.find(|(listing, expected)| listing.auction != *expected) {
-            None => Ok(()),
+            None => {
+                check_state_keys(&self.interface, &self.auctions).map_err(|problem| Error::new(path, problem))
+            }
             Some((Listing { round, auction, .. }, expected)) => Err(Error::new(
                 path,
                 format!(

@@ -8,6 +8,7 @@ mod arbitrary;
 mod evaluate;
 mod folder;
 mod results;
+mod state_keys;
 pub mod table;
 mod tidewater;
 
@@ -15,6 +16,7 @@ pub use arbitrary::Arbitrary;
 pub use evaluate::{Standing, evaluate};
 pub use folder::Error;
 pub use results::{Difference, Line, compare};
+pub use state_keys::check_state_keys;
 pub use tidewater::{Tidewater, UnknownRule};
 
 use bulkhead_language::interface::Interface;

@@ -14,7 +14,7 @@ use bulkhead_protocol::{
     ledger::Deployment,
     motion::{Bidder, Change, Motion, Schedule},
 };
-use bulkhead_workload::Listing;
+use bulkhead_workload::{Listing, check_state_keys};
 use std::{path::PathBuf, time::Duration};
 
 /// Deploy programs, admit bidders, list auctions and set the schedule
@@ -179,6 +179,7 @@ impl Office {
                     (one.round, one.auction + 1) == (next.round, next.auction)
                 };
                 check_numbering(&auctions, &deployment)?;
+                check_keys(&auctions, &deployment, &interface)?;
                 for run in auctions.chunk_by(is_next) {
                     let parameters = run.iter().map(|listing| listing.parameters.clone());
                     self.admin.list(deployment.id, run[0].round, run[0].auction, parameters).await?;
@@ -248,6 +249,22 @@ fn check_numbering(auctions: &[Listing], deployment: &Deployment) -> Result<()> 
         for Listing { round, auction, .. } in listings {
             ensure!(*auction <= next, "round {round} needs an auction {next} before it can have {auction}");
             next = next.max(auction + 1);
+        }
+    }
+    Ok(())
+}
+
+/// Operators refuse a repeated key too, but only once the part of the file before it is listed for good.
+fn check_keys(auctions: &[Listing], deployment: &Deployment, interface: &Interface) -> Result<()> {
+    for added in auctions.chunk_by(|one, next| one.round == next.round) {
+        let round = added[0].round;
+        let mut whole_round = Vec::new();
+        for (auction, parameters) in (0..).zip(deployment.auctions(round)) {
+            whole_round.push(Listing { round, auction, parameters: parameters.clone() });
+        }
+        whole_round.extend_from_slice(added);
+        if let Err(problem) = check_state_keys(interface, &whole_round) {
+            anyhow::bail!("nothing was listed: {problem}");
         }
     }
     Ok(())

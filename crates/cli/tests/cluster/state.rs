@@ -1,7 +1,7 @@
 //! Lasting state belongs to its key, whatever number and shard a round gives it.
 
 use crate::{
-    Expect, bulkhead,
+    Expect, Running, Turn, bulkhead,
     run::{central, lines, run},
 };
 use bulkhead_workload::Workload;
@@ -54,4 +54,32 @@ fn a_shipper_is_never_sent_the_balance_of_whoever_had_its_number() {
         balances.map(|(shipper, sum)| json!({format!("shipper-{shipper}"): {"balance": sum}}))
     );
     assert_eq!(lines::<Json>(&bulkhead("eval {} {}", &[&file, &folder.path()]).succeeds()), results);
+}
+
+#[test]
+fn two_auctions_of_a_round_with_one_key_are_refused() {
+    let folder = TempDir::new().unwrap();
+    let file = write(&folder, "state per shipper;", "0,0,shipper-1\n0,1,shipper-2\n0,2,shipper-1\n", "");
+    let refusal = "auctions 0 and 2 of round 0 have the same key (shipper = shipper-1)";
+    let is_refused = |mut command: std::process::Command| {
+        let said = command.fails();
+        assert!(said.contains(refusal), "{said}");
+    };
+    is_refused(bulkhead("eval {} {}", &[&file, &folder.path()]));
+    is_refused(bulkhead("run {} {} --out {}", &[&file, &folder.path(), &folder.path().join("out")]));
+
+    let _turn = Turn::take();
+    let home = folder.path().join("cluster");
+    let _up = Running::up(bulkhead("up {}", &[&home]));
+    let cluster = home.join("cluster.toml");
+    let auctions = folder.path().join("auctions.csv");
+    let list = || bulkhead("admin --cluster {} list account {}", &[&cluster, &auctions]);
+    bulkhead("admin --cluster {} deploy {}", &[&cluster, &file]).succeeds();
+    is_refused(list());
+    // Listing the same again is no clash, and one with what is listed already is.
+    write(&folder, "state per shipper;", "0,0,shipper-1\n0,1,shipper-2\n", "");
+    list().succeeds();
+    list().succeeds();
+    write(&folder, "state per shipper;", "0,2,shipper-1\n", "");
+    is_refused(list());
 }

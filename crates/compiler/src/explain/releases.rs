@@ -99,7 +99,14 @@ impl Reporter<'_> {
             Op::Input { input, .. } => self.input(statement, *input),
             Op::Random => self.secrets.extend([(results[0], "a random value".into())]),
             Op::Recall(state) => {
-                let name = format!("`{}` as earlier rounds left it", whole(&self.program.state[*state].name));
+                let variable = whole(&self.program.state[*state].name);
+                let key = self.program.interface.state_key_parameters();
+                let key: Vec<_> = key.map(|(field, _)| format!("`{}`", field.name)).collect();
+                let name = if key.is_empty() {
+                    format!("`{variable}` as all earlier auctions left it")
+                } else {
+                    format!("`{variable}` as earlier auctions with the same {} left it", key.join(" and "))
+                };
                 self.secrets.insert(results[0], name);
             }
             Op::Map { body, .. } => {

@@ -126,7 +126,7 @@ impl Chain {
             labels.solution[self.steps[0].0].readers.principals().next().filter(|_| self.for_bidder)?;
         if self.steps.iter().any(|&(node, _)| node >= program.variables.len()) {
             return Some(
-                "lasting state goes to the next round's auction of this number, whose parties may be others",
+                "lasting state goes to the next auction with the same key, whose other parties may differ",
             );
         }
         (!labels.parties.is_fixed(owner))

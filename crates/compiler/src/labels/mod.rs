@@ -13,6 +13,7 @@ mod open_bids;
 mod parties;
 mod reach;
 mod rules;
+mod state;
 mod words;
 mod written;
 

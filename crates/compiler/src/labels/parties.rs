@@ -68,7 +68,7 @@ pub enum Crossing {
     Reorder(Var),
     /// Out of its row.
     Mix,
-    /// Into the next round, whose parameters and bidders may be others.
+    /// Into the next auction with the same key, whose other parameters and whose bidders may be others.
     Persist,
 }
 
@@ -87,6 +87,8 @@ pub struct Parties {
     /// A principal is a party, and perhaps a condition without which it is nobody.
     principals: Vec<(Name, Option<Name>)>,
     by_names: BTreeMap<(Name, Option<Name>), u32>,
+    /// The words of the parameters that lasting state belongs to.
+    state_key: Vec<usize>,
 }
 
 pub fn scope_of(body: &Block) -> Scope {
@@ -95,7 +97,8 @@ pub fn scope_of(body: &Block) -> Scope {
 
 impl Parties {
     pub fn of(program: &Program) -> Self {
-        let mut parties = Self::default();
+        let state_key = program.interface.state_key.clone().unwrap_or_default();
+        let mut parties = Self { state_key, ..Self::default() };
         let zero = parties.constant(&program.interface, 0);
         parties.of_variable = vec![zero; program.variables.len()];
         program.stages.iter().flatten().for_each(|statement| parties.statement(program, statement, None));
@@ -218,7 +221,12 @@ impl Parties {
             Crossing::Carry(body) => (scope != Some(body)).then_some(name),
             Crossing::Reorder(by) => unless_listed.or(self.successors.get(&(by, name)).copied()),
             Crossing::Mix => unless_listed,
-            Crossing::Persist => matches!(meaning, Meaning::Constant(_)).then_some(name),
+            Crossing::Persist => match meaning {
+                Meaning::Constant(_) => Some(name),
+                // State passes only between auctions that agree on this word.
+                Meaning::Parameter(word) if self.state_key.contains(&word) => Some(name),
+                _ => None,
+            },
         }
     }
 

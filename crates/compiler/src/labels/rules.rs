@@ -33,7 +33,11 @@ pub fn check(program: &Program, labels: &mut Labels) -> Vec<Diagnostic> {
         stage.iter().for_each(|statement| statement.visit(&mut |statement| rules.statement(statement)));
     }
     rules.errors.sort_by_key(|error| error.primary.span);
-    rules.errors
+    // A wrong key comes first. It also causes leaks, whose advice to declassify would be the wrong mend.
+    let mut errors = super::state::check(program);
+    errors.append(&mut rules.errors);
+    errors.truncate(MAX_ERRORS);
+    errors
 }
 
 struct Rules<'a> {

@@ -20,7 +20,7 @@ const TELL_OPERATORS: &str = "let told = declassify bids.sum_by(|bid| bid.value)
 fn program(statements: &[&str]) -> String {
     let body = statements.join("\n");
     format!(
-        "committee 7 tolerating 2; family Carrier; family Shipper; program case(shipper: Shipper) {{ {body} }}"
+        "committee 7 tolerating 2; family Carrier; family Shipper; program case(shipper: Shipper) {{ state per shipper; {body} }}"
     )
 }
 

@@ -12,7 +12,7 @@ const CAPACITY: &str = include_str!("../../../../examples/capacity.bh");
 const TENDER: &str = include_str!("../../../../examples/tender.bh");
 const STAGED: &str = "committee 4 tolerating 1; party Alice;
     program staged() {
-        state total: u8 = 0;
+        state per (); state total: u8 = 0;
         input bid: u8? from Alice {read: Alice, trust: Alice};
         let bid = endorse bid.or(0) to {trust: all};
         let logged = declassify bid to {read: 1 operator};

@@ -31,8 +31,8 @@ impl<'a> Play<'a> {
     }
 
     pub fn auction(mut self) -> Self {
-        let (number, parameters) =
-            (self.batch.auctions.len() as u32, vec![SHIPPER.to_word(), SHIPPER.to_word(), 900]);
+        let number = self.batch.auctions.len() as u32;
+        let parameters = vec![SHIPPER.to_word(), SHIPPER.to_word(), 900 + u64::from(number)];
         self.batch.auctions.push(Auction { number, parameters, ..Auction::default() });
         self.batch.inputs.iter_mut().for_each(|bids| bids.counts.push(0));
         self
@@ -155,7 +155,7 @@ fn silence_can_have_the_zero_party_blamed() {
 
 #[test]
 fn an_abort_in_a_later_stage_takes_back_the_state_and_not_the_release() {
-    let body = "state asked: u8 = 0;
+    let body = "state per miles; state asked: u8 = 0;
         asked += 1;
         output asked to all;
         stage later;

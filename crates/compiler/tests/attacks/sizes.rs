@@ -23,7 +23,11 @@ fn flooded<'a>(engine: &'a Engine, offers: &[u32]) -> Play<'a> {
 
 #[test]
 fn a_flooded_auction_aborts_alone_and_keeps_its_state() {
-    let engine = accepted(&format!("state runs: u8 = 0; runs += 1; output runs to all; {PAIRS}"), false).1;
+    let engine = accepted(
+        &format!("state per miles; state runs: u8 = 0; runs += 1; output runs to all; {PAIRS}"),
+        false,
+    )
+    .1;
     let mut play = flooded(&engine, &[3, 20_000, 4]);
     assert_eq!(
         play.clear(),
@@ -55,9 +59,10 @@ fn loops_that_a_bid_makes_endless_abort() {
 }
 
 #[test]
-fn state_waits_through_rounds_that_do_not_list_its_auction() {
-    let body = "state runs: u8 = 0;
-        state takings: u32 = 0;
+fn state_waits_through_rounds_that_do_not_list_its_key() {
+    let body = "state per miles;
+        state runs: u8 = 0;
+        state takings: u32 {read: nobody} = 0;
         stage later;
         (runs, takings) = (runs + 1, takings + reserve.or(0));
         output runs to all;
@@ -68,9 +73,13 @@ fn state_waits_through_rounds_that_do_not_list_its_auction() {
     let is_listed = |round: u64, auction| auction < [3, 1, 0, 3][round as usize];
     workload.auctions.retain(|listing| is_listed(listing.round, listing.auction));
     workload.rows.retain(|row| is_listed(row.round, row.auction));
+    // `miles` is the third word. In the last round the keys come back in the opposite order.
+    for (listing, miles) in workload.auctions.iter_mut().zip([10, 20, 30, 10, 30, 20, 10]) {
+        listing.parameters[2] = miles;
+    }
 
     let lines = rehearse(&engine, &workload).expect("it clears").lines;
     assert_eq!(compare(&evaluate(split.central(), &workload, 0), &lines), []);
     let runs: Vec<_> = lines.iter().flat_map(|line| line.public()).map(|public| &public["runs"]).collect();
-    assert_eq!(runs, [1, 1, 1, 2, 3, 2, 2]);
+    assert_eq!(runs, [1, 1, 1, 2, 2, 2, 3]);
 }

@@ -72,12 +72,14 @@ pub fn run(program: &Program, workload: &Workload, coalition: &Coalition) -> Run
     let watcher = |statement: &Statement, values: &[Value]| {
         released.borrow_mut().extend(coalition.declassified(statement, values))
     };
-    let (mut lines, mut states) = (Vec::new(), Vec::new());
+    let mut lines = Vec::new();
+    let mut states = std::collections::BTreeMap::new();
     for round in 0..workload.rounds {
-        let mut inherited = std::mem::take(&mut states).into_iter();
         for listing in workload.listings(round) {
-            let mut auction = Auction::new(program, listing.auction, &listing.parameters, inherited.next())
-                .watched_by(&watcher);
+            let key = program.interface.state_key_of(&listing.parameters);
+            let mut auction =
+                Auction::new(program, listing.auction, &listing.parameters, states.remove(&key))
+                    .watched_by(&watcher);
             let mut line = Line::new(round, listing.auction);
             for stage in (0..).take(program.stages.len()) {
                 let place = (round, listing.auction, stage);
@@ -90,7 +92,7 @@ pub fn run(program: &Program, workload: &Workload, coalition: &Coalition) -> Run
                 released.borrow_mut().extend(equivocators.iter().map(|party| party.to_word()));
                 line.record(&program.interface, auction.stage(&bids, &equivocators, &mut || RANDOM_WORD));
             }
-            states.push(auction.into_state());
+            states.insert(key, auction.into_state());
             lines.push(line);
         }
     }

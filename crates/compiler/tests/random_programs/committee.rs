@@ -78,11 +78,8 @@ impl Operator<'_> {
             for stage in (0..).take(interface.stages.len()) {
                 let mut batch =
                     engine.batch_of(&workload, Window { deployment: 0, round, stage }).expect("bids fit");
-                batch
-                    .auctions
-                    .iter_mut()
-                    .zip(carries.drain(..))
-                    .for_each(|(auction, carry)| auction.carry = carry);
+                // With two rounds, no key that is left over comes back.
+                engine.hand_out(std::mem::take(&mut carries), &mut batch.auctions).expect("the keys differ");
                 for (input, bids) in batch.inputs.iter().enumerate() {
                     let hidden = !bids.clear.is_empty() && is_only_a_hash(engine, &workload, &batch, input);
                     self.see(if hidden { &[] } else { &bids.clear });
@@ -186,7 +183,7 @@ impl Joint for Operator<'_> {
         append(self.pad_of(recipient), bytes, to);
     }
 
-    fn carry_pad(&mut self, _: Carry, _: AuctionId, bytes: usize, to: &mut Rows) {
+    fn carry_pad(&mut self, _: Carry, _: u64, bytes: usize, to: &mut Rows) {
         append(self.pad, bytes, to);
     }
 }

@@ -34,6 +34,7 @@ pub struct Generator {
     scope: Vec<(String, Ty)>,
     mutable: Vec<(String, Ty)>,
     names: usize,
+    state_key: &'static str,
     /// How often a statement was refused, by the code of its first error.
     pub refusals: BTreeMap<String, usize>,
 }
@@ -47,6 +48,7 @@ impl Generator {
             scope,
             mutable: Vec::new(),
             names: 0,
+            state_key: ["shipper", "miles", "shipper, miles"][(seed % 3) as usize],
             refusals: BTreeMap::new(),
         }
     }
@@ -59,6 +61,7 @@ impl Generator {
              program drawn(shipper: Shipper, miles: u16) {{\n{}\n",
             self.pick(&["", "abort if shipper equivocates;"]),
         );
+        text += &format!("state per {};\n", self.state_key);
         for attempt in 0..ATTEMPTS {
             let before = (self.scope.len(), self.mutable.len());
             let statement = match attempt {

@@ -4,6 +4,9 @@
 //! one for shared values, under a pad that nobody holds. Which value goes where follows from its mechanism
 //! alone, because the next window may batch its auctions differently. Both strings start with the state, which
 //! has a fixed length, so state that a stage does not change is passed on without being looked at.
+//!
+//! A carry says whose state it holds and which pad it is under, so the next window can give it to an auction of
+//! any number, in any shard.
 
 use crate::{
     Auction, Error,
@@ -15,8 +18,8 @@ use crate::{
 };
 use bulkhead_circuit::Circuit;
 use bulkhead_compiler::Compiled;
-use bulkhead_language::{ir::Type, scalar::Scalar};
-use bulkhead_primitives::{AuctionId, Party, codec};
+use bulkhead_language::{interface::StateKey, ir::Type, scalar::Scalar};
+use bulkhead_primitives::{Party, codec};
 use bulkhead_sharing::{Carry, Joint, Rows};
 use serde::{Deserialize, Serialize};
 use std::{ops::Range, sync::Arc};
@@ -26,13 +29,23 @@ const BAD_CARRY: Error = Error::Malformed("carry");
 /// A carry. `T` holds the shared values.
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 pub struct Sealed<T> {
+    /// Comes first, so that [`key_of`] need not decode the rest. Empty in a program without state.
+    key: StateKey,
     pub guilty: Option<Party>,
     clear: Vec<u8>,
+    /// Which of its window's pads is on the secret.
+    pad_number: u64,
     secret: T,
 }
 
 /// A carry whose pad has been taken off, in shares.
 pub type Inheritance = Sealed<Rows>;
+
+/// The key whose state a carry holds.
+pub fn key_of(carry: &[u8]) -> Result<StateKey, Error> {
+    let (key, _) = codec::decode_start(carry).map_err(|_| BAD_CARRY)?;
+    Ok(key)
+}
 
 /// The type of each scalar of state, and whether it is clear.
 fn state(compiled: &Compiled) -> impl Iterator<Item = (Type, bool)> {
@@ -62,23 +75,37 @@ impl Inheritance {
         auction: &Auction,
         joint: &mut impl Joint,
     ) -> Result<Self, Error> {
+        let has_state = !compiled.program.state.is_empty();
+        let key = if has_state { compiled.interface().state_key_of(&auction.parameters) } else { Vec::new() };
         let mut inheritance = if auction.carry.is_empty() {
-            Self::initial(compiled, stage)
+            Self { key: key.clone(), ..Self::initial(compiled, stage) }
         } else {
-            let Sealed { guilty, clear, secret } = codec::decode(&auction.carry).map_err(|_| BAD_CARRY)?;
-            let (mut secret, mut pad) = (Rows::public(secret), Rows::default());
-            if secret.bytes() > 0 {
-                joint.carry_pad(Carry::Read, auction.number, secret.bytes(), &mut pad);
-            }
-            bytes::mask_tail(&mut secret, &pad);
-            Self { guilty, clear, secret }
+            Self::unmask(compiled, &auction.carry, joint)?
         };
+        // The labels promise a key's parties that its state stays theirs, whatever our caller has mixed up.
+        if inheritance.key != key {
+            return Err(BAD_CARRY);
+        }
         let blamed = compiled.interface().blame(auction.equivocators.iter().copied(), &auction.parameters);
         inheritance.guilty = inheritance.guilty.or(blamed);
-        let [clear, secret] = state_bytes(compiled);
-        (inheritance.clear.len() >= clear && inheritance.secret.bytes() >= secret)
-            .then_some(inheritance)
-            .ok_or(BAD_CARRY)
+        Ok(inheritance)
+    }
+
+    /// Takes the previous window's pad off a carry.
+    pub fn unmask(compiled: &Compiled, carry: &[u8], joint: &mut impl Joint) -> Result<Self, Error> {
+        let Sealed { key, guilty, clear, pad_number, secret } =
+            codec::decode(carry).map_err(|_| BAD_CARRY)?;
+        let mut secret = Rows::public(secret);
+        let [clear_bytes, secret_bytes] = state_bytes(compiled);
+        if clear.len() < clear_bytes || secret.bytes() < secret_bytes {
+            return Err(BAD_CARRY);
+        }
+        if secret.bytes() > 0 {
+            let mut pad = Rows::default();
+            joint.carry_pad(Carry::Read, pad_number, secret.bytes(), &mut pad);
+            bytes::mask_tail(&mut secret, &pad);
+        }
+        Ok(Self { key, guilty, clear, pad_number, secret })
     }
 
     /// The declared state, and zero for any variable.
@@ -191,7 +218,7 @@ impl Bequest {
         })
     }
 
-    /// What a window leaves for an auction that it does not list.
+    /// What a window leaves for a key that it does not list.
     pub fn unchanged(compiled: &Compiled) -> Self {
         Self {
             state: Vec::new(),
@@ -201,13 +228,14 @@ impl Bequest {
         }
     }
 
-    /// Appends one auction's secrets under this window's pad. `lane` is `None` if the auction has aborted.
+    /// Appends one auction's secrets under one of this window's pads, which nothing else may be under.
+    /// `lane` is `None` if the auction has aborted.
     pub fn write(
         &self,
         inheritance: &Inheritance,
         lane: Option<usize>,
         guilty: Option<Party>,
-        auction: AuctionId,
+        pad_number: u64,
         masked: &mut Rows,
         joint: &mut impl Joint,
     ) -> Sealed<Range<usize>> {
@@ -229,19 +257,27 @@ impl Bequest {
                 Piece::Scalar(place) => value.put_share(place, masked),
             });
         }
-        if masked.bytes() > start {
+        let has_secret = masked.bytes() > start;
+        if has_secret {
             let mut pad = Rows::default();
-            joint.carry_pad(Carry::Write, auction, masked.bytes() - start, &mut pad);
+            joint.carry_pad(Carry::Write, pad_number, masked.bytes() - start, &mut pad);
             bytes::mask_tail(masked, &pad);
         }
-        Sealed { guilty: guilty.filter(|_| !self.ends_round), clear, secret: start..masked.bytes() }
+        Sealed {
+            key: inheritance.key.clone(),
+            guilty: if self.ends_round { None } else { guilty },
+            clear,
+            pad_number: if has_secret { pad_number } else { 0 },
+            secret: start..masked.bytes(),
+        }
     }
 }
 
 impl Sealed<Range<usize>> {
     /// Nothing at all, if there is nothing to leave.
     pub fn encode(self, opened: &[u8]) -> Vec<u8> {
-        let sealed = Sealed { guilty: self.guilty, clear: self.clear, secret: opened[self.secret].to_vec() };
+        let Self { key, guilty, clear, pad_number, secret } = self;
+        let sealed = Sealed { key, guilty, clear, pad_number, secret: opened[secret].to_vec() };
         if sealed == Sealed::default() { Vec::new() } else { codec::encode(&sealed).into() }
     }
 }

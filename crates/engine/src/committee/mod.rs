@@ -14,7 +14,10 @@
 
 mod carry;
 mod inputs;
+mod lasting;
 mod outputs;
+
+pub use lasting::Dormant;
 
 use crate::{
     Auction, Batch, Cleared, Engine, Error, bytes,
@@ -67,18 +70,6 @@ impl Engine {
         Ok(endings)
     }
 
-    /// The carries of auctions that a window does not list, made fit for the next. They keep their state.
-    pub async fn pass_on(&self, unlisted: &[Auction], joint: &mut impl Joint) -> Result<Vec<Vec<u8>>, Error> {
-        let (bequest, mut masked, mut drafts) =
-            (Bequest::unchanged(&self.compiled), Rows::default(), Vec::new());
-        for auction in unlisted {
-            let inheritance = Inheritance::receive(&self.compiled, 0, auction, joint)?;
-            drafts.push(bequest.write(&inheritance, None, None, auction.number, &mut masked, joint));
-        }
-        let opened = bytes::open(&masked, joint).await;
-        Ok(drafts.into_iter().map(|draft| draft.encode(&opened)).collect())
-    }
-
     /// The endings of the auctions at some places in a batch. No pad is used unless it succeeds.
     async fn clear_part(
         &self,
@@ -109,7 +100,7 @@ impl Engine {
                 outputs.write_public(lane, &mut draft.public);
                 draft.private = outputs.write_private(lane, auction.number, &mut masked, joint);
             }
-            draft.carry = bequest.write(inheritance, lane, guilty, auction.number, &mut masked, joint);
+            draft.carry = bequest.write(inheritance, lane, guilty, auction.number.into(), &mut masked, joint);
             draft
         };
         let drafts: Vec<_> =

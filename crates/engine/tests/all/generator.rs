@@ -74,7 +74,11 @@ impl Generator {
             name: "generated".into(),
             committee: Committee::Seven,
             roles: ["Carrier", "Shipper"].map(|name| Role { name: name.into(), family: true }).into(),
-            parameters: vec![Field { name: "shipper".into(), shape: Shape::Member(1) }],
+            parameters: vec![
+                Field { name: "shipper".into(), shape: Shape::Member(1) },
+                Field { name: "lane".into(), shape: Shape::Scalar(Scalar::Unsigned(16)) },
+            ],
+            state_key: Some(vec![0, 1]),
             stages: vec!["first".into(), "second".into()],
             inputs: Vec::new(),
             outputs: Vec::new(),

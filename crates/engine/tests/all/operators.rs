@@ -120,11 +120,8 @@ impl Operators {
                 (0..interface.stages.len() as u8).map(|stage| Window { deployment: 0, round, stage })
             {
                 let mut batch = engine.batch_of(workload, window).unwrap();
-                batch
-                    .auctions
-                    .iter_mut()
-                    .zip(carries.drain(..))
-                    .for_each(|(auction, carry)| auction.carry = carry);
+                // With two rounds, no key that is left over comes back.
+                engine.hand_out(std::mem::take(&mut carries), &mut batch.auctions).unwrap();
                 for ((cleared, auction), line) in
                     self.clear(engine, &batch).await.into_iter().zip(&batch.auctions).zip(&mut of_round)
                 {

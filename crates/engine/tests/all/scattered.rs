@@ -86,8 +86,8 @@ impl Joint for Scattered {
         self.scatter_tail(to, bytes);
     }
 
-    fn carry_pad(&mut self, which: Carry, auction: AuctionId, bytes: usize, to: &mut Rows) {
-        self.plain.carry_pad(which, auction, bytes, to);
+    fn carry_pad(&mut self, which: Carry, number: u64, bytes: usize, to: &mut Rows) {
+        self.plain.carry_pad(which, number, bytes, to);
         self.scatter_tail(to, bytes);
     }
 }

@@ -68,6 +68,7 @@ impl PublicRecord {
             ..Findings::default()
         };
         let mut previous = Digest::ZERO;
+        let mut state_keys = BTreeSet::new();
         for window in self.shards.chunks(deployment.program.shards.into()) {
             let head = &window[0].publication.head.statement;
             ensure!(head.previous == previous, "{} does not follow from the window before it", head.window);
@@ -77,6 +78,8 @@ impl PublicRecord {
                 checked.with_context(|| format!("shard {} is unsound", shard.shard()))?;
                 findings.count(shard, engine);
             }
+            super::state::check(window, engine, &mut state_keys)
+                .with_context(|| format!("the lasting state of {} is unsound", head.window))?;
             (previous, findings.windows) = (head.link(), findings.windows + 1);
         }
         Ok(findings)

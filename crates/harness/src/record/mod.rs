@@ -4,6 +4,7 @@
 
 mod audit;
 mod files;
+mod state;
 
 pub use audit::Findings;
 

@@ -22,7 +22,8 @@ pub const SOURCE: &str = "
 committee 7 tolerating 2;
 family Member;
 
-program highest(one: Member, other: Member) {
+program highest(one: Member, other: Member, book: u8) {
+    state per book;
     state record: u64 {read: nobody, trust: all} = 0;
     input first: u64? from one {read: one, trust: one};
     input second: u64? from other {read: other, trust: other};
@@ -46,8 +47,10 @@ pub fn workload(interface: &Interface, bids: [u64; 2]) -> Workload {
             Row { round, auction, input, party: members[input], slot: 0, version: 1, at_ms: 0, words }
         })
     };
-    let listing =
-        |(round, auction)| Listing { round, auction, parameters: members.map(Party::to_word).into() };
+    let listing = |(round, auction)| {
+        let parameters = vec![members[0].to_word(), members[1].to_word(), u64::from(auction)];
+        Listing { round, auction, parameters }
+    };
     Workload {
         interface: interface.clone(),
         members: vec![2],

@@ -164,7 +164,7 @@ impl bulkhead_sharing::Joint for Rehearsal {
         self.joint.output_pad(recipient, auction, bytes, to);
     }
 
-    fn carry_pad(&mut self, which: Carry, auction: AuctionId, bytes: usize, to: &mut Rows) {
-        self.joint.carry_pad(which, auction, bytes, to);
+    fn carry_pad(&mut self, which: Carry, number: u64, bytes: usize, to: &mut Rows) {
+        self.joint.carry_pad(which, number, bytes, to);
     }
 }

@@ -32,7 +32,7 @@ use std::ops::Index;
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Program {
     pub interface: Interface,
-    /// What an auction leaves to the next auction of the same number.
+    /// What an auction leaves to the next one with the same [key](Interface::state_key).
     pub state: Vec<State>,
     /// The statements of each stage, in source order.
     pub stages: Vec<Vec<Statement>>,
@@ -79,7 +79,7 @@ pub struct Site {
 pub struct State {
     pub name: String,
     pub scalar: Scalar,
-    /// What an auction starts from if no earlier round had one of its number.
+    /// What an auction starts from if no earlier round had one with its key.
     pub initial: u64,
 }
 
@@ -216,7 +216,7 @@ pub enum Op {
         input: usize,
         label: Label,
     },
-    /// This scalar of [`Program::state`], as the last round left it.
+    /// This scalar of [`Program::state`], as the last auction with this key left it.
     Recall(usize),
     /// Leaves a scalar for the next round, unless the auction aborts. One for each state, last of all. No result.
     Keep {

@@ -60,7 +60,10 @@ impl<'a> Lowerer<'a> {
                 let misplaced = this.fail("an input must stand directly in the program's body");
                 this.define(&input.name.node, input.name.span, misplaced).map(drop)
             }
-            StatementKind::Stage(_) | StatementKind::State(..) | StatementKind::AbortIfEquivocates(_) => {
+            StatementKind::Stage(_)
+            | StatementKind::StateKey(_)
+            | StatementKind::State(..)
+            | StatementKind::AbortIfEquivocates(_) => {
                 this.fail("this must stand directly in the program's body")
             }
         })

@@ -19,6 +19,7 @@ mod operators;
 mod outside;
 mod prune;
 mod scope;
+mod state_key;
 mod term;
 mod types;
 

@@ -29,6 +29,7 @@ pub fn blank_interface() -> Interface {
         committee: Committee::Seven,
         roles: Vec::new(),
         parameters: Vec::new(),
+        state_key: None,
         stages: Vec::new(),
         inputs: Vec::new(),
         outputs: Vec::new(),
@@ -160,6 +161,7 @@ impl<'a> Lowerer<'a> {
         self.assignments.clear();
         self.step(statement.span, |this| match &statement.node {
             StatementKind::Stage(name) => this.begin_stage(name),
+            StatementKind::StateKey(names) => this.declare_state_key(names),
             StatementKind::State(declaration, initial) => this.recall(declaration, initial),
             StatementKind::Input(input) => {
                 let bids = this.input(input);
@@ -191,10 +193,11 @@ impl<'a> Lowerer<'a> {
     }
 
     fn recall(&mut self, declaration: &'a Declaration, initial: &'a Expression) -> Lowered<()> {
+        let keyed = self.require_state_key();
         let value = self.recalled(declaration, initial);
         self.declare(declaration, value, declaration.pattern.span)?;
         self.lasting.extend(self.frame.innermost);
-        Ok(())
+        keyed
     }
 
     fn recalled(&mut self, declaration: &'a Declaration, initial: &'a Expression) -> Lowered<Term<'a>> {

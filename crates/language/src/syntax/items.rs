@@ -99,7 +99,7 @@ impl Parser<'_> {
         Ok(if self.eat("let") {
             StatementKind::Let(self.declaration()?, self.initialiser()?)
         } else if self.eat("state") {
-            StatementKind::State(Declaration { mutable: true, ..self.declaration()? }, self.initialiser()?)
+            self.state()?
         } else if self.eat("for") {
             let pattern = self.pattern()?;
             self.expect("in")?;
@@ -117,6 +117,20 @@ impl Parser<'_> {
         } else {
             self.expression_or_assignment()?
         })
+    }
+
+    /// After `state`: the key, or a variable. `per` is not reserved, so a variable may be called that.
+    fn state(&mut self) -> Parsed<StatementKind> {
+        let second = self.ahead(1);
+        let is_key = self.at("per") && (second.kind == Kind::Word || second.text == "(");
+        if !is_key {
+            let declaration = Declaration { mutable: true, ..self.declaration()? };
+            return Ok(StatementKind::State(declaration, self.initialiser()?));
+        }
+        self.advance();
+        let names =
+            if self.eat("(") { self.list(")", Self::name)? } else { self.separated(",", Self::name)? };
+        Ok(StatementKind::StateKey(names))
     }
 
     fn initialiser(&mut self) -> Parsed<Expression> {

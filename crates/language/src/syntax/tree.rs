@@ -68,10 +68,20 @@ pub enum PatternKind {
 #[derive(Debug)]
 pub enum StatementKind {
     Let(Declaration, Expression),
-    Assign { place: Expression, operator: Option<Binary>, value: Expression },
-    For { pattern: Pattern, list: Expression, body: Expression },
+    Assign {
+        place: Expression,
+        operator: Option<Binary>,
+        value: Expression,
+    },
+    For {
+        pattern: Pattern,
+        list: Expression,
+        body: Expression,
+    },
     Expression(Expression),
     Stage(Name),
+    /// `state per shipper, lane;`
+    StateKey(Vec<Name>),
     State(Declaration, Expression),
     Input(Input),
     Output(Output),

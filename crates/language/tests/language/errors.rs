@@ -75,7 +75,7 @@ refused! {
         "for offer in offers { output c to all = 1; }",
         "output d to all = None;",
         "output n to all; output n to who;",
-        "state e: u8 = n;",
+        "state per n; state e: u8 = n;",
     ]);
     labels_that_name_nobody: lines(&[
         "let a {read: sender} = n;",

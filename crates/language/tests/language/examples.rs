@@ -46,6 +46,7 @@ fn a_final_offer_may_improve_but_not_raise() {
 #[test]
 fn a_budget_lasts_from_round_to_round() {
     let mut game = Game::example("budget.bh");
+    game.parameters = json!({ "order": 1 });
     let bought = json!({ "all": { "winner": "carrier-3" }, "buyer-0": { "price": 70, "left": 30 }, "carrier-3": { "price": 70 } });
     assert_eq!(
         game.round(json!([["deposit", "buyer-0", 100], offer("offers", 3, 70), offer("offers", 1, 80)])),

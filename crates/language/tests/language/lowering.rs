@@ -67,7 +67,8 @@ fn a_release_after_an_abort_is_conditional_on_there_being_none() {
 
 #[test]
 fn an_abort_leaves_state_as_it_was() {
-    let body = "state rounds: u8 = 0; rounds += 1; output rounds to all; if stop { abort Alice; }";
+    let body =
+        "state per (); state rounds: u8 = 0; rounds += 1; output rounds to all; if stop { abort Alice; }";
     let mut game = Game::new(&with_body("stop: bool", body));
     let outcomes = [false, true, false].map(|stop| {
         game.parameters = json!({ "stop": stop });

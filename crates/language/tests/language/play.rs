@@ -31,7 +31,7 @@ pub fn examples_folder() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../examples")
 }
 
-/// One auction number, round after round.
+/// One key of lasting state, round after round.
 pub struct Game {
     pub program: Program,
     pub parameters: Json,

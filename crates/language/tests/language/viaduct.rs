@@ -18,6 +18,7 @@ fn for_both(outputs: Json, name: &str) -> Json {
 #[test]
 fn battleship() {
     let mut game = game("battleship");
+    game.parameters = json!({ "game": 1 });
     assert_eq!(game.round(json!([["bob_fleet", "bob-0", [1, 2, 3, 4, 1]]])), json!({ "abort": "bob-0" }));
     let fleets =
         json!([["alice_fleet", "alice-0", [1, 2, 3, 4, 5]], ["bob_fleet", "bob-0", [6, 7, 8, 9, 10]]]);

@@ -184,9 +184,27 @@ impl Deployment {
         require(parameters.iter().all(fit), "an auction has the wrong number of parameters")?;
         match self.auctions(round).len().cmp(&(first as usize)) {
             std::cmp::Ordering::Less => Err(Rejection::OutOfTurn),
-            std::cmp::Ordering::Equal => Ok(()),
+            std::cmp::Ordering::Equal => self.allows_state_keys(round, parameters),
             std::cmp::Ordering::Greater => Err(Rejection::Invalid("those auctions are listed already")),
         }
+    }
+
+    /// Two auctions of a round with one key would both start from its state, and each leave another.
+    fn allows_state_keys(&self, round: u64, added: &[Vec<u64>]) -> Result<(), Rejection> {
+        let Some(key_words) = &self.program.form.state_key else { return Ok(()) };
+        let mut keys = BTreeSet::new();
+        for parameters in self.auctions(round).iter().chain(added) {
+            let mut key = Vec::new();
+            for key_word in key_words {
+                // Bits that the program never sees must not make one key pass for two.
+                match parameters.get(key_word.index) {
+                    Some(&word) if word <= key_word.max => key.push(word),
+                    _ => return Err(Rejection::Invalid("an auction's key does not fit its type")),
+                }
+            }
+            require(keys.insert(key), "two auctions of one round have the same key of lasting state")?;
+        }
+        Ok(())
     }
 
     pub(super) fn list(&mut self, round: u64, parameters: &[Vec<u64>]) {

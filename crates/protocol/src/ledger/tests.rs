@@ -119,3 +119,27 @@ fn a_receipt_from_a_life_that_has_ended_does_not_count() {
     tally.add(&promise(&ledger, 0, 1), ledger.roster());
     assert!(tally.is_saved(ledger.roster()));
 }
+
+#[test]
+fn a_round_lists_each_key_of_lasting_state_once() {
+    let mut ledger = ledger(1);
+    let mut program = Box::new(ledger.deployments()[0].program.clone());
+    let schedule = ledger.deployments()[0].schedule;
+    program.name = "keyed".into();
+    program.form.parameters = 2;
+    program.form.state_key = Some(vec![crate::form::KeyWord { index: 1, max: 255 }]);
+    ledger.apply(&motion(&ledger, Change::Deploy { program, schedule })).unwrap();
+    let mut list = |round, first, auctions: &[[u64; 2]]| {
+        let parameters = auctions.iter().map(|words| words.to_vec()).collect();
+        ledger.apply(&motion(&ledger, Change::List { deployment: 1, round, first, parameters }))
+    };
+    let repeated = Err(Rejection::Invalid("two auctions of one round have the same key of lasting state"));
+    assert_eq!(list(0, 0, &[[0, 7], [1, 7]]), repeated);
+    assert_eq!(list(0, 0, &[[0, 7], [0, 8]]), Ok(()));
+    assert_eq!(list(0, 2, &[[2, 7]]), repeated);
+    assert_eq!(
+        list(0, 2, &[[2, 256 + 7]]),
+        Err(Rejection::Invalid("an auction's key does not fit its type"))
+    );
+    assert_eq!(list(1, 0, &[[2, 7]]), Ok(()));
+}

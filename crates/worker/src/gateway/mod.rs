@@ -85,6 +85,11 @@ async fn greet(gateway: Arc<Gateway>, operator: OperatorId, incoming: Incoming) 
                 worker.host.timeout(GREETING_TIME, post.inherit(link)).await;
             }
         }
+        (Greeting::Carry(shard), _) => {
+            if let Some(post) = worker.post(shard.window.deployment, shard.index) {
+                post.send_carry(operator, shard.window, link).await;
+            }
+        }
         (Greeting::Counterpart { deployment, index }, false) => {
             if let Some(post) = worker.post(deployment, index) {
                 post.counterparts.adopt(operator, link);

@@ -55,7 +55,7 @@ pub fn shard_named(journal: &str, kind: &str) -> Option<Shard> {
 /// All that it takes to answer a watcher.
 pub struct Announcement {
     pub results: Arc<Results>,
-    publication: Publication,
+    pub publication: Publication,
     audience: Audience,
     me: OperatorId,
     committee: Committee,

@@ -5,13 +5,13 @@
 use super::{
     Post,
     desk::Handover,
-    pool,
+    lasting, pool,
     results::{Audience, Results},
     table::{Lot, Table},
     window::Live,
 };
 use crate::worker::Worker;
-use bulkhead_engine::{Auction, Engine};
+use bulkhead_engine::{Auction, Dormant, Engine};
 use bulkhead_host::{Mesh, Task};
 use bulkhead_intake::AgreedSet;
 use bulkhead_joint::{Computation, Sink, Stream};
@@ -22,7 +22,7 @@ use bulkhead_protocol::{
     results::{AuctionResult, Cleared},
     seal::agreed_set_digest,
 };
-use bulkhead_sharing::{CarryPads, Evidence, PadBook};
+use bulkhead_sharing::{Evidence, PadBook};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use std::{future::pending, sync::Arc, time::Duration};
@@ -135,7 +135,13 @@ async fn evaluate(
 ) -> Computed {
     let (post, worker, shard) = (&live.post, &live.post.worker, agreed.shard);
     let Some(mut auctions) = listed(post, live.window) else { return pending().await };
-    let (carry_pads, mut unlisted) = inherit(post, live.window, &mut auctions).await.unzip();
+    let (carry_pads, mut dormant) = match lasting::inherit(post, live.window, &mut auctions).await {
+        Ok(inherited) => inherited.unzip(),
+        Err(error) => {
+            tracing::error!(%shard, %error, "cannot clear a shard");
+            return pending().await;
+        }
+    };
     let agreed_set = agreed_set_digest(&agreed.seals);
     let inputs = Digest::of("inputs", &(post.program.hash, agreed_set));
     let Some(streams) = computation.evaluate(inputs, pads, carry_pads) else { return pending().await };
@@ -143,8 +149,8 @@ async fn evaluate(
     let lots = table.deal(auctions, agreed.sheets.iter().map(|(place, _)| *place), streams.len());
     let last = streams.len() - 1;
     let start = |(place, (stream, lots))| {
-        let unlisted = unlisted.take_if(|_| place == last).unwrap_or_default();
-        worker.host.spawn_heavy(run_stream(post.engine.clone(), live.window, stream, lots, unlisted))
+        let dormant = dormant.take_if(|_| place == last).unwrap_or_default();
+        worker.host.spawn_heavy(run_stream(post.engine.clone(), live.window, stream, lots, dormant))
     };
     let tasks: Vec<_> = streams.into_iter().zip(lots).enumerate().map(start).collect();
     let (set, shards) = (agreed.clone(), post.program.shards);
@@ -187,21 +193,6 @@ fn listed(post: &Post, window: Window) -> Option<Vec<Auction>> {
         .then(|| numbers.zip(post.listing(&view, window.round)).map(auction).collect())
 }
 
-/// Gives each auction what the previous window left for it. Returns the pads that open it, and the auctions of
-/// earlier rounds whose state waits for a later one.
-async fn inherit(post: &Post, window: Window, auctions: &mut [Auction]) -> Option<(CarryPads, Vec<Auction>)> {
-    let inherits = window.stage > 0 || !post.engine.program().state.is_empty();
-    let previous = post.previous(window).filter(|_| inherits)?;
-    let announcement = post.archive.announcement(previous).await;
-    for (auction, carry) in auctions.iter_mut().zip(&announcement.results.carry.0) {
-        auction.carry = carry.to_vec();
-    }
-    let numbers = (u32::from(post.index)..).step_by(post.program.shards.into());
-    let unlisted = numbers.zip(&announcement.results.carry.0).skip(auctions.len());
-    let unlisted = unlisted.map(|(number, carry)| Auction::unlisted(number, carry.to_vec())).collect();
-    Some((post.worker.view.find(|view| view.seeds_of(previous)).await.carry_pads(previous), unlisted))
-}
-
 /// What some of a shard's auctions came to.
 #[derive(Default)]
 struct Part {
@@ -227,7 +218,7 @@ async fn run_stream(
     window: Window,
     mut stream: Stream,
     lots: Vec<Lot>,
-    unlisted: Vec<Auction>,
+    dormant: Vec<Dormant>,
 ) -> Result<Part, bulkhead_engine::Error> {
     let mut part = Part::default();
     for lot in lots {
@@ -248,7 +239,7 @@ async fn run_stream(
             part.carry.push(cleared.carry.into());
         }
     }
-    part.carry.extend(engine.pass_on(&unlisted, &mut stream).await?.into_iter().map(Bytes::from));
+    part.carry.extend(engine.pass_on(&dormant, &mut stream).await?.into_iter().map(Bytes::from));
     part.and_gates = stream.and_gates();
     Ok(part)
 }

@@ -5,10 +5,12 @@
 
 mod adoption;
 mod archive;
+mod carry_transfer;
 mod checks;
 mod clearing;
 mod desk;
 mod inheritance;
+mod lasting;
 mod librarian;
 mod life;
 mod peers;
@@ -71,6 +73,7 @@ pub struct Post {
     live: Latest<BTreeMap<Window, Arc<Mailbox>>>,
     archive: Archive,
     downloads: adoption::Downloads,
+    carry_readers: carry_transfer::Readers,
     life: OnceLock<Life>,
     serving: AtomicBool,
     need: Mutex<Need>,
@@ -126,6 +129,7 @@ impl Post {
             live: Latest::default(),
             archive,
             downloads: Default::default(),
+            carry_readers: carry_transfer::Readers::new(worker.roster.committee()),
             life: OnceLock::new(),
             serving: AtomicBool::new(false),
             need: Mutex::default(),

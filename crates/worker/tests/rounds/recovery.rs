@@ -16,7 +16,7 @@ fn siblings_share_the_shards_and_a_seed_replays_exactly() {
 }
 
 #[test]
-fn state_waits_through_rounds_that_do_not_list_its_auction() {
+fn state_waits_through_rounds_that_do_not_list_its_key() {
     let listed = |round| [5, 1, 0, 5][round as usize];
     let trial = Trial { source: STAGES_AND_STATE, rounds: 4, listed, shards: 2, ..Trial::default() };
     assert_eq!(trial.run(91, async |_| ()).saved, 1.0);

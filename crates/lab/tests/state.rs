@@ -1,0 +1,181 @@
+//! Lasting state follows its key from shard to shard, through faults and past cheaters.
+//!
+//! A staged simulation compares every result with the central program's, and audits that each key is in exactly
+//! one shard of each window.
+
+#![expect(clippy::unwrap_used, reason = "a test fails by panicking")]
+
+use bulkhead_harness::local::Node;
+use bulkhead_lab::{
+    intercept::{Insider, Line, Meddler, Message, Peer},
+    simulate::{Cluster, Fault, Member, Scenario, stage},
+};
+use bulkhead_language::interface::Interface;
+use bulkhead_primitives::{Digest, OperatorId, Party, codec};
+use bulkhead_protocol::results::Publication;
+use bulkhead_worker::wire::Greeting;
+use bulkhead_workload::{Listing, Row, Workload};
+use bytes::Bytes;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+/// `visits` is kept in the clear, and `balance` under a pad.
+const ACCOUNTS: &str = "
+committee 7 tolerating 2;
+party Payer;
+
+program accounts(account: u8) {
+    state per account;
+    state visits: u8 = 0;
+    state balance: u64 {read: nobody, trust: all} = 0;
+    input deposit: u64? from Payer {read: Payer, trust: Payer};
+    visits += 1;
+    balance += (endorse deposit to {trust: all}).or(0);
+    output visits to all;
+    output shown to all = declassify balance to {read: all};
+}";
+
+/// The accounts that each round lists. Every one changes its shard, and most stay away for a while.
+const CHURN: &[&[u64]] = &[&[1, 2, 3, 4, 5], &[5, 1, 6], &[], &[2, 7, 6, 1], &[3, 4, 7, 5, 6, 2, 1]];
+
+/// Three shards. Each auction gets the deposit that `deposit` gives for its account.
+fn scenario(rounds: &[&[u64]], deposit: fn(u64) -> u64) -> Scenario {
+    let workload = |interface: &Interface| {
+        let mut auctions = Vec::new();
+        let mut rows = Vec::new();
+        for (round, accounts) in (0..).zip(rounds) {
+            for (auction, &account) in (0..).zip(*accounts) {
+                auctions.push(Listing { round, auction, parameters: vec![account] });
+                let party = Party { role: 0, number: 0 };
+                let words = Some([deposit(account)].into());
+                rows.push(Row { round, auction, input: 0, party, slot: 0, version: 1, at_ms: 0, words });
+            }
+        }
+        let rounds = rounds.len() as u64;
+        Workload {
+            interface: interface.clone(),
+            members: vec![1],
+            rounds,
+            window_ms: vec![0],
+            auctions,
+            rows,
+        }
+    };
+    let mut scenario = Scenario::calm().deploying(ACCOUNTS, workload).unwrap();
+    Arc::get_mut(&mut scenario.exchanges[0]).unwrap().program.shards = 3;
+    scenario
+}
+
+fn distinct_deposit(account: u64) -> u64 {
+    1 << (8 * account)
+}
+
+#[test]
+fn state_follows_its_key_whatever_fails() {
+    let seeds = std::env::var("SEEDS").map_or(3, |count| count.parse().unwrap());
+    for seed in 0..seeds {
+        let mut scenario = scenario(CHURN, distinct_deposit);
+        scenario.workers = 2;
+        scenario.policy.epoch_s = 4;
+        scenario.faults = Fault::ALL.into();
+        let staged = stage(seed, scenario, async |_| {}).unwrap();
+        assert!(staged.took("state-moved") > 0, "seed {seed}");
+    }
+}
+
+async fn until(cluster: &Cluster, holds: impl Fn() -> bool) {
+    while !holds() {
+        cluster.world.sleep(Duration::from_millis(50)).await;
+    }
+}
+
+#[test]
+fn a_key_that_stays_away_outlives_its_seeds_and_every_disk() {
+    let mut rounds: Vec<&[u64]> = vec![&[2]; 12];
+    rounds[0] = &[1, 2];
+    rounds[11] = &[2, 3, 1];
+    let mut scenario = scenario(&rounds, distinct_deposit);
+    scenario.policy.epoch_s = 4;
+    scenario.policy.old_seeds_s = 1;
+    let is_saved = |cluster: &Cluster, round| {
+        let facts = cluster.history.facts();
+        facts.fates.keys().any(|id| facts.sheets[id].sheet.header.shard.window.round == round)
+    };
+    let mut is_done = false;
+    let staged = stage(0, scenario, async |cluster| {
+        for operator in 0..7 {
+            until(cluster, || is_saved(cluster, u64::from(operator) + 2)).await;
+            let worker = Member::Node(Node { operator: OperatorId(operator), worker: Some(0) });
+            cluster.machine(&worker).wipe();
+            cluster.boot(&worker);
+        }
+        until(cluster, || cluster.world.paths().get("seeds-erased") >= Some(&7)).await;
+        is_done = !is_saved(cluster, 11);
+    })
+    .unwrap();
+    assert!(is_done, "the disks were wiped and the seeds erased before the key came back");
+    assert!(staged.took("state-moved") > 0);
+}
+
+#[test]
+fn equal_states_never_look_alike_across_keys_rounds_and_shards() {
+    // Every balance stays zero, so each carry ends in its bare pad.
+    let staged = stage(0, scenario(CHURN, |_| 0), async |_| {}).unwrap();
+    let carries = staged.audits[0].0.shards.iter().flat_map(|record| &record.carry.0);
+    let pads: Vec<_> = carries.map(|carry| *carry.last_chunk::<8>().unwrap()).collect();
+    assert!(pads.len() >= 5 + 6 + 6 + 7 + 7);
+    assert_eq!(pads.iter().collect::<BTreeSet<_>>().len(), pads.len());
+}
+
+/// No worker can read a carry from its own operator. Of the others, operator 0 answers with the first carry that it
+/// ever sent for that shard, operator 1 leaves the entries out of each page, and operator 2 claims to have no pages.
+#[derive(Default)]
+struct CarryForger {
+    first_openings: BTreeMap<u16, Bytes>,
+}
+
+impl Meddler for CarryForger {
+    fn outgoing(&mut self, insider: &mut Insider, line: &Line, message: Message) -> Vec<Message> {
+        let Message::Other(frame) = &message else { return vec![message] };
+        if line.peer == Peer::Own {
+            let is_request = matches!(codec::decode(frame), Ok(Greeting::Carry(_)));
+            return if is_request { Vec::new() } else { vec![message] };
+        }
+        let opening = codec::decode::<(Publication, Vec<Digest>)>(frame);
+        let is_page = codec::decode::<Vec<Bytes>>(frame).is_ok_and(|page| !page.is_empty());
+        let forged = match (insider.me.0, opening) {
+            (0, Ok((publication, _))) => {
+                let first = self.first_openings.entry(publication.cleared.shard.index);
+                first.or_insert_with(|| frame.clone()).clone()
+            }
+            (1, _) if is_page => codec::encode(&Vec::<Bytes>::new()),
+            (2, Ok((publication, _))) => codec::encode(&(publication, Vec::<Digest>::new())),
+            _ => frame.clone(),
+        };
+        vec![Message::Other(forged)]
+    }
+}
+
+#[test]
+fn a_carry_that_is_old_or_incomplete_is_refused() {
+    let mut scenario = scenario(CHURN, distinct_deposit);
+    scenario.meddlers.push(Box::new(|| Box::new(CarryForger::default())));
+    let staged = stage(0, scenario, async |_| {}).unwrap();
+    assert!(staged.took("carry-refused") > 0 && staged.took("carry-from-peer") > 0);
+    assert_eq!(staged.took("results-differ"), 0);
+}
+
+#[test]
+fn operators_refuse_a_repeated_key_whatever_the_administrator_sends() {
+    let mut answer = None;
+    stage(0, scenario(&[&[1], &[1]], distinct_deposit), async |cluster| {
+        until(cluster, || !cluster.history.facts().fates.is_empty()).await;
+        answer = Some(cluster.admin.list(0, 50, 0, [vec![4], vec![4]]).await);
+    })
+    .unwrap();
+    let refusal = answer.unwrap().unwrap_err().to_string();
+    assert!(refusal.contains("the same key"), "{refusal}");
+}

@@ -1,0 +1,91 @@
+//! The key that lasting state belongs to: `state per shipper, lane;`.
+//!
+//! An auction's number means nothing from one round to the next, so a program that keeps state must say which
+//! of its parameters make two auctions the same.
+
+use super::{Lowered, Lowerer};
+use crate::{
+    interface::{Field, Shape, state_key_line},
+    scalar::Scalar,
+    syntax::Name,
+};
+
+impl Lowerer<'_> {
+    pub fn declare_state_key(&mut self, names: &[Name]) -> Lowered<()> {
+        if self.interface.state_key.is_some() {
+            return self.fail_with(
+                "the key of lasting state is declared once, before any `state` variable",
+                "all of a program's state has one key, which may name several parameters",
+            );
+        }
+        // Set first, so that a mistake in the key is not also reported as a missing key.
+        self.interface.state_key = Some(Vec::new());
+        let mut words = Vec::new();
+        for name in names {
+            words.extend(self.step(name.span, |this| this.words_of_key_part(name))?);
+        }
+        words.sort_unstable();
+        words.dedup();
+        self.interface.state_key = Some(words);
+        Ok(())
+    }
+
+    /// The places of one parameter's words.
+    fn words_of_key_part(&mut self, name: &Name) -> Lowered<std::ops::Range<usize>> {
+        let local = self.local(&name.node);
+        let is_parameter = self.parameters.iter().any(|(parameter, _)| Some(*parameter) == local);
+        let found = self.interface.parameter_words().find(|(field, _)| field.name == name.node);
+        let found = found.map(|(field, words)| (has_optional(&field.shape), words));
+        match found {
+            Some((false, words)) if is_parameter => Ok(words),
+            // `None` can be written with many different words, which would be as many keys.
+            Some((true, _)) if is_parameter => self.fail("a key cannot hold an optional"),
+            _ if name.node == "auction" => self.fail_with(
+                "an auction's number cannot be a key, since it may be somebody else's in the next round",
+                "add a parameter that says what the state belongs to, as in `account: u32`",
+            ),
+            _ => self.fail("a key is made of the program's parameters, and this is not one"),
+        }
+    }
+
+    /// Refuses the first `state` variable of a program that has not declared a key.
+    pub fn require_state_key(&mut self) -> Lowered<()> {
+        if self.interface.state_key.is_some() {
+            return Ok(());
+        }
+        self.interface.state_key = Some(Vec::new());
+        let names = suggested_key(&self.interface.parameters);
+        let line = state_key_line(&names);
+        let error = self
+            .error("state-key", "the program does not say what this state belongs to")
+            .note("state passes to the next auction that has the same key, and a round has one auction for each key")
+            .help(format!("write `{line}` on the line before"));
+        if names.is_empty() {
+            let advice =
+                "that is one state for the whole program; for more, add a parameter and name it there";
+            return Err(self.report(error.note(advice)));
+        }
+        Err(self.report(error))
+    }
+}
+
+/// The parties, so that following the hint never hands one party's state to another. Without any, all that can
+/// be in a key.
+fn suggested_key(parameters: &[Field]) -> Vec<&str> {
+    let has_party = |field: &&Field| field.shape.columns().iter().any(|ty| ty.scalar == Scalar::Party);
+    let mut fields: Vec<&Field> = parameters.iter().filter(|field| !has_optional(&field.shape)).collect();
+    if fields.iter().any(has_party) {
+        fields.retain(has_party);
+    }
+    fields.iter().map(|field| field.name.as_str()).collect()
+}
+
+fn has_optional(shape: &Shape) -> bool {
+    match shape {
+        Shape::Scalar(_) | Shape::Member(_) => false,
+        Shape::Optional(_) => true,
+        Shape::Tuple(parts) => parts.iter().any(has_optional),
+        Shape::Record(fields) => fields.iter().any(|field| has_optional(&field.shape)),
+        Shape::Array(item, _) | Shape::List(item) | Shape::Table(item) => has_optional(item),
+    }
+}

@@ -1,0 +1,136 @@
+//! Reading the carry of another shard, from any operator.
+//!
+//! A carry is public, and the window's certified head covers it, so nobody has to be trusted for it. The reader
+//! greets with the shard that it wants. It gets that shard's [`Publication`] and the digests of the carry's pages,
+//! and then the next page for each frame that it sends. It reads them all, so a key cannot be hidden from it.
+
+use super::Post;
+use crate::{
+    gateway::Allowance,
+    wire::{CARRY_LIMITS, Greeting},
+};
+use bulkhead_host::Link;
+use bulkhead_language::interface::StateKey;
+use bulkhead_primitives::{Committee, Digest, OperatorId, Shard, Window, codec};
+use bulkhead_protocol::{record::Carry, results::Publication};
+use bytes::Bytes;
+use futures::future::select_all;
+use std::{collections::BTreeSet, time::Duration};
+use tokio::sync::Semaphore;
+
+/// Our own operator is asked first. One more is asked, besides, each time that this passes.
+const HEDGE_DELAY: Duration = Duration::from_millis(250);
+const RETRY: Duration = Duration::from_millis(500);
+/// How long either side waits for the other's next step.
+const STEP_TIMEOUT: Duration = Duration::from_secs(10);
+/// How many transfers one operator may have under way with one shard.
+const TRANSFERS_MAX: usize = 4;
+/// What a frame may take once it is decoded. A page of the shortest entries takes a quarter of this.
+const DECODED_BYTES_MAX: usize = 16 << 20;
+/// What a transfer costs beyond its bytes.
+const TRANSFER_BYTES: usize = 16 << 10;
+
+/// What each operator may cost us by reading carries, so that a cheater's flood delays only itself.
+pub struct Readers(Vec<(Semaphore, Allowance)>);
+
+impl Readers {
+    pub fn new(committee: Committee) -> Self {
+        Self(committee.operators().map(|_| (Semaphore::new(TRANSFERS_MAX), Allowance::default())).collect())
+    }
+}
+
+/// Those of a published shard's carries that are for the `wanted` keys, however long that takes.
+pub async fn fetch(post: &Post, shard: Shard, wanted: &BTreeSet<StateKey>) -> Vec<Vec<u8>> {
+    let worker = &post.worker;
+    let size = worker.roster.committee().size();
+    let keep_asking = |turn: usize| async move {
+        let operator = OperatorId(((worker.me.index() + turn) % size) as u8);
+        worker.host.sleep(HEDGE_DELAY * turn as u32).await;
+        loop {
+            if let Some(carries) = fetch_from(post, operator, shard, wanted).await {
+                if operator != worker.me {
+                    tracing::info!(path = "carry-from-peer", %shard, "read a carry from another operator");
+                }
+                return carries;
+            }
+            worker.host.sleep(RETRY).await;
+        }
+    };
+    let attempts: Vec<_> = (0..size).map(keep_asking).map(Box::pin).collect();
+    let (carries, ..) = select_all(attempts).await;
+    carries
+}
+
+/// `None` unless the operator gives us the whole of the certified carry.
+async fn fetch_from(
+    post: &Post,
+    operator: OperatorId,
+    shard: Shard,
+    wanted: &BTreeSet<StateKey>,
+) -> Option<Vec<Vec<u8>>> {
+    let worker = &post.worker;
+    let host = &worker.host;
+    let address = worker.view().route(operator, post.deployment, shard.index)?.to_owned();
+    let connecting = host.connect(&address, &worker.key, worker.roster.key(operator)?, CARRY_LIMITS);
+    let mut link = host.timeout(STEP_TIMEOUT, connecting).await?.ok()?;
+    link.sender.send(codec::encode(&Greeting::Carry(shard)));
+
+    let frame = host.timeout(STEP_TIMEOUT, link.receiver.recv()).await??;
+    let (publication, page_digests): (Publication, Vec<Digest>) =
+        codec::decode_within(&frame, DECODED_BYTES_MAX).ok()?;
+    // An earlier window's carry is certified too, and would turn a key's state back.
+    let is_certified = publication.cleared.shard == shard
+        && publication.cleared.carry == Carry::digest_of_pages(&page_digests)
+        && publication.verify(&worker.roster);
+    if !is_certified {
+        tracing::warn!(path = "carry-refused", %operator, %shard, "a carry is not the certified one");
+        return None;
+    }
+
+    let mut found = Vec::new();
+    for digest in page_digests {
+        link.sender.send(codec::encode(&true));
+        let frame = host.timeout(STEP_TIMEOUT, link.receiver.recv()).await??;
+        let page: Vec<Bytes> = codec::decode_within(&frame, DECODED_BYTES_MAX).ok()?;
+        if Carry::page_digest(&page) != digest {
+            tracing::warn!(path = "carry-refused", %operator, %shard, "a page is not the certified one");
+            return None;
+        }
+        for carry in page {
+            if wanted.contains(&post.engine.key_of_carry(&carry).ok()?) {
+                found.push(carry.to_vec());
+            }
+        }
+    }
+    Some(found)
+}
+
+impl Post {
+    /// Answers [`fetch`].
+    pub async fn send_carry(&self, reader: OperatorId, window: Window, mut link: Link) -> Option<()> {
+        let host = &self.worker.host;
+        let stages = self.program.form.stages;
+        // Only the next window needs a carry. Once that is in our archive the reader can adopt its record, so
+        // nobody can make us read old windows from the disk.
+        let is_needed = self.live.read(|live| live.keys().any(|next| next.previous(stages) == Some(window)));
+        if !is_needed || !self.engine.has_state() || window.stage + 1 != stages {
+            return None;
+        }
+        let announcement = host.timeout(STEP_TIMEOUT, self.archive.announcement(window)).await?;
+        let carry = &announcement.results.carry;
+
+        let (transfers, allowance) = self.carry_readers.0.get(reader.index())?;
+        let _transfer = host.timeout(STEP_TIMEOUT, transfers.acquire()).await?.ok()?;
+        host.sleep(allowance.debt(host.now())).await;
+        allowance.charge(TRANSFER_BYTES + carry.0.iter().map(Bytes::len).sum::<usize>(), host.now());
+
+        link.sender.send(codec::encode(&(&announcement.publication, carry.page_digests())));
+        for page in carry.pages() {
+            host.timeout(STEP_TIMEOUT, link.receiver.recv()).await??;
+            link.sender.send(codec::encode(&page));
+        }
+        // Closing the link first could cut the last page short.
+        host.timeout(STEP_TIMEOUT, link.receiver.recv()).await;
+        Some(())
+    }
+}
