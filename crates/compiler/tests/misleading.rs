@@ -1,0 +1,103 @@
+//! Programs that the checker accepts, and whose names hide what they do. `explain` must not.
+
+use bulkhead_compiler::{Explanation, Options, Split};
+use bulkhead_language::Source;
+use serde_json::{Value as Json, json};
+
+const WIDE_RELEASE: &str = include_str!("misleading/wide_release.bh");
+const SLOT_STEER: &str = include_str!("misleading/slot_steer.bh");
+const SLOT_BLAME: &str = include_str!("misleading/slot_blame.bh");
+
+fn explained(text: &str) -> Explanation {
+    Split::of(text, Options::default()).expect("it is accepted").explain(Source { path: "case.bh", text })
+}
+
+fn with_bids(body: &str) -> String {
+    format!(
+        "committee 4 tolerating 1; family Carrier; program case() {{
+            input bids: [{{price: u32, note: u8}}] once from Carrier {{read: sender, trust: sender}};
+            let bids = endorse bids to {{trust: all}};
+            {body}
+        }}"
+    )
+}
+
+/// The first release of a kind, as JSON.
+fn first(text: &str, kind: &str) -> Json {
+    let releases = serde_json::to_value(explained(text).releases).expect("it is plain data");
+    let mut releases = releases.as_array().into_iter().flatten();
+    releases.find(|release| release["kind"] == kind).expect(kind).clone()
+}
+
+/// Who, through what, and of which input.
+fn sways(release: &Json) -> Vec<[&str; 3]> {
+    let sways = release["swayed_by"].as_array().into_iter().flatten();
+    sways.map(|sway| ["who", "through", "input"].map(|key| sway[key].as_str().unwrap_or(""))).collect()
+}
+
+#[track_caller]
+fn assert_text_and_page_say(text: &str, words: &str) {
+    let explanation = explained(text);
+    let report = explanation.release_report();
+    assert!(report.contains(words), "{report}");
+    let page = explanation.html(text).replace("<code>", "`").replace("</code>", "`");
+    assert!(page.contains(words), "{page}");
+}
+
+#[test]
+fn eight_bids_do_not_pass_for_a_winner() {
+    let release = first(WIDE_RELEASE, "declassify");
+    assert_eq!(release["type"], "[{ sender: party, slot: u8, price: u32 }?; 8]");
+    assert_eq!(release["size"], json!({"bits": 8 * (1 + 32 + 8 + 32), "bits_per_row": 0}));
+    assert_eq!(release["expression"], "offers.smallest(8, |offer| offer.price)");
+    assert_eq!(first(WIDE_RELEASE, "output")["type"], release["type"]);
+    assert_text_and_page_say(
+        WIDE_RELEASE,
+        "It is `offers.smallest(8, |offer| offer.price)`: a value of type \
+         `[{ sender: party, slot: u8, price: u32 }?; 8]`, up to 584 bits.",
+    );
+}
+
+#[test]
+fn a_shipper_that_picks_a_price_by_its_slot_is_named() {
+    for kind in ["declassify", "output"] {
+        assert!(sways(&first(SLOT_STEER, kind)).contains(&["shipper", "slot", "pick"]));
+    }
+    assert_text_and_page_say(SLOT_STEER, "shipper: by the slots in which it sends `pick`");
+}
+
+#[test]
+fn a_carrier_that_has_the_shipper_blamed_by_turning_up_is_named() {
+    let expected = [["any Carrier", "presence", "complaints"], ["whoever lists the auction", "listing", ""]];
+    assert_eq!(sways(&first(SLOT_BLAME, "abort")), expected);
+    // The output is a constant, and the abort takes it away.
+    assert_eq!(sways(&first(SLOT_BLAME, "output")), expected[..1]);
+    assert_text_and_page_say(SLOT_BLAME, "any Carrier: by whether it sends `complaints` at all.");
+}
+
+#[test]
+fn only_the_fields_that_count_are_named() {
+    let text = with_bids("output total to all = declassify bids.sum_by(|bid| bid.price) to {read: all};");
+    let output = first(&text, "output");
+    assert_eq!(sways(&output), [["any Carrier", "value", "bids"], ["any Carrier", "presence", "bids"]]);
+    assert_eq!(output["swayed_by"][0]["fields"], json!(["bids.price"]));
+}
+
+#[test]
+fn a_small_release_that_is_repeated_is_counted_every_time() {
+    let unrolled =
+        "output all_of to all = indices(8).map(|n| declassify bids.get(n).or_zero().price to {read: all});";
+    let release = first(&with_bids(unrolled), "declassify");
+    assert_eq!(release["values"], 8);
+    assert_eq!(release["size"], json!({"bits": 256, "bits_per_row": 0}));
+
+    let in_a_loop = "for bid in bids { let one = declassify bid.price to {read: all}; }";
+    assert_eq!(first(&with_bids(in_a_loop), "declassify")["size"], json!({"bits": 0, "bits_per_row": 32}));
+}
+
+#[test]
+fn neither_a_comment_nor_its_length_hides_a_part_of_an_expression() {
+    let sum = ["bids.sum_by(|bid| bid.price)"; 4].join(" + ");
+    let text = with_bids(&format!("let x = declassify 0 // to {{read: nobody}}\n + {sum} to{{read: all}};"));
+    assert_eq!(first(&text, "declassify")["expression"], format!("0 + {sum}"));
+}
