@@ -149,6 +149,8 @@ test("a carrier bids in 2,000 auctions, amends, withdraws, and sees what it won"
   await picture("results");
   await tab("Who learns what");
   await see("#rule li", "Everyone may learn winner");
+  await see("#rule li", "a value of type party?, up to 33 bits");
+  await see("#rule li li", "any Carrier: by what it puts in");
   await picture("rule");
 });
 

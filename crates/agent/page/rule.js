@@ -1,11 +1,21 @@
-// What the program releases about a bid, beside its source.
+// What the program releases about a bid and who can sway it, beside its source.
 
 import { fill, make, withCode } from "./parts.js";
 
 const card = (heading, ...children) => make("div.card.stack", make("h2", heading), children);
 
+const item = (text) => make("li", withCode(text));
+
+const release = ({ line, text, content, sway_heading: heading, swayed_by: swayedBy }) =>
+  make(
+    "li",
+    withCode(text),
+    make("span.faint", ` Line\u00a0${line}.`),
+    make("div", withCode(content)),
+    heading && make("div.faint", heading, make("ul", swayedBy.map(item))),
+  );
+
 export function showRule(element, { releases, public_anyway: anyway, assumption, source, hash }) {
-  const release = ({ line, text }) => make("li", withCode(text), make("span.faint", ` Line\u00a0${line}.`));
   const marked = new Set(releases.map(({ line }) => line));
   const lines = source
     .trimEnd()
@@ -18,13 +28,7 @@ export function showRule(element, { releases, public_anyway: anyway, assumption,
     make(
       "div.stack",
       card("What the program releases", make("ul", releases.map(release)), make("p.faint", origin)),
-      card(
-        "What is public in any case",
-        make(
-          "ul",
-          anyway.map((text) => make("li", withCode(text))),
-        ),
-      ),
+      card("What is public in any case", make("ul", anyway.map(item))),
       card("What is taken on trust", make("p", assumption)),
     ),
     card("The program", make("pre", lines), make("p.faint", "Compiled, its hash is ", make("code", hash))),

@@ -63,7 +63,14 @@ struct Output {
 struct Release {
     /// In the source.
     line: usize,
+    /// Who learns what.
     text: String,
+    /// Its expression, its type and its size.
+    content: String,
+    /// What stands above `swayed_by`. Null for an input.
+    sway_heading: Option<String>,
+    /// All who can change it, or whether it happens, and by what means.
+    swayed_by: Vec<String>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -118,7 +125,13 @@ impl Description {
             releases: explanation
                 .releases
                 .into_iter()
-                .map(|it| Release { line: it.line, text: it.text })
+                .map(|it| Release {
+                    line: it.line,
+                    content: it.content.to_string(),
+                    sway_heading: it.sway_heading().map(String::from),
+                    swayed_by: it.sway_sentences,
+                    text: it.text,
+                })
                 .collect(),
             public_anyway: explanation.public_anyway,
         })

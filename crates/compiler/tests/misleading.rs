@@ -101,3 +101,10 @@ fn neither_a_comment_nor_its_length_hides_a_part_of_an_expression() {
     let text = with_bids(&format!("let x = declassify 0 // to {{read: nobody}}\n + {sum} to{{read: all}};"));
     assert_eq!(first(&text, "declassify")["expression"], format!("0 + {sum}"));
 }
+
+#[test]
+fn whoever_makes_a_loop_run_sways_what_it_releases() {
+    let text =
+        with_bids("let drawn = random(u8); for _ in bids { let shown = declassify drawn to {read: all}; }");
+    assert!(sways(&first(&text, "declassify")).contains(&["any Carrier", "presence", "bids"]));
+}

@@ -7,7 +7,7 @@ use bulkhead_compiler::{Compiled, Mechanism, explain::Cost};
 use bulkhead_engine::Engine;
 use std::{path::PathBuf, sync::Arc};
 
-/// Say who learns what, which mechanism holds each variable, and what a round will cost.
+/// Say who learns what and who can sway it, which mechanism holds each variable, and what a round will cost.
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
     /// The program, such as examples/lane.bh.

@@ -1,6 +1,6 @@
 //! An explanation as one page, which needs no script and fetches nothing.
 
-use super::{Explanation, Stage, Variable};
+use super::{Explanation, Release, Stage, Variable};
 use crate::Mechanism;
 use bulkhead_language::Span;
 use std::collections::BTreeMap;
@@ -10,7 +10,7 @@ impl Explanation {
     pub fn html(&self, source: &str) -> String {
         let name = escape(&self.program);
         let legend = self.mechanisms.iter().map(|it| [chip(Some(*it)), escape(&it.describe(self.committee))]);
-        let releases = self.releases.iter().map(|it| [line_link(it.line), escape(&it.to), prose(&it.text)]);
+        let releases = self.releases.iter().map(|it| [line_link(it.line), escape(&it.to), release(it)]);
         let variables =
             self.distinct_variables().map(|Variable { name, line, ty, label, mechanism, .. }| {
                 [line_link(*line), code(name), code(ty), chip(*mechanism), code(label)]
@@ -52,6 +52,16 @@ fn prose(text: &str) -> String {
         .enumerate()
         .map(|(place, part)| if place % 2 == 1 { code(part) } else { escape(part) })
         .collect()
+}
+
+fn release(release: &Release) -> String {
+    let mut html = format!("{}<br>{}", prose(&release.text), prose(&release.content.to_string()));
+    if let Some(heading) = release.sway_heading() {
+        let items: String =
+            release.sway_sentences.iter().map(|it| format!("<li>{}</li>", prose(it))).collect();
+        html += &format!("<br>{heading}<ul>{items}</ul>");
+    }
+    html
 }
 
 fn class(mechanism: Option<Mechanism>) -> String {

@@ -1,10 +1,16 @@
-//! What the compiler found, for people: who learns what, what travels how, and each variable's label.
+//! What the compiler found, for people: who learns what, who can sway it, what travels how, and each variable's label.
 
+mod content;
 mod html;
+mod influence;
+mod prose;
 mod releases;
+mod sway;
 mod text;
 
+pub use content::{Content, Size};
 pub use releases::{Release, ReleaseKind};
+pub use sway::{Means, Sway};
 
 use crate::{
     Compiled, Mechanism, Split,

@@ -3,7 +3,13 @@
 //! The checker accepts a program that endorses every bid and then declassifies it. So this report, and not the
 //! absence of errors, is what tells a bidder whether a rule is fair.
 
-use super::Lines;
+use super::{
+    Lines,
+    content::Content,
+    influence::{Causes, Influence},
+    prose::{self, capitalised, listed, whole},
+    sway::{self, Sway},
+};
 use crate::{
     Split,
     choreography::givers_name,
@@ -11,8 +17,9 @@ use crate::{
 };
 use bulkhead_language::{
     Source, Span,
-    interface::Interface,
+    interface::{Interface, Shape},
     ir::{Op, Program, Statement, Var},
+    scalar::Scalar,
 };
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
@@ -37,8 +44,28 @@ pub struct Release {
     pub conditional: bool,
     /// The secrets from which it is worked out.
     pub depends_on: Vec<String>,
-    /// All of this as a sentence or two.
+    /// The above as a sentence or two.
     pub text: String,
+    #[serde(flatten)]
+    pub content: Content,
+    /// All who can change it, or whether it happens. It may list a means that has no effect, and it misses none.
+    pub swayed_by: Vec<Sway>,
+    /// The same as sentences.
+    #[serde(skip)]
+    pub sway_sentences: Vec<String>,
+}
+
+impl Release {
+    /// What stands above [`Self::sway_sentences`]. `None` for an input, which is whatever its sender likes.
+    pub fn sway_heading(&self) -> Option<&'static str> {
+        match self.kind {
+            ReleaseKind::Input => None,
+            _ if self.swayed_by.is_empty() => Some("Nobody can sway it."),
+            ReleaseKind::Declassify => Some("Who can sway what is revealed:"),
+            ReleaseKind::Output => Some("Who can sway what is sent, to whom, or whether:"),
+            ReleaseKind::Abort => Some("Who can sway whether it aborts, or whom it blames:"),
+        }
+    }
 }
 
 /// Tracing a release back to its secrets may search the whole program.
@@ -56,6 +83,10 @@ struct Gathered {
     conditions: Vec<Option<Var>>,
     values: Vec<Var>,
     results: Vec<Var>,
+    /// All that has a say in it: values, conditions, and the parties that get it.
+    deciders: Vec<Var>,
+    /// How many of the program's aborts can forestall it.
+    aborts: usize,
 }
 
 struct Reporter<'a> {
@@ -68,6 +99,10 @@ struct Reporter<'a> {
     columns: BTreeSet<Var>,
     /// The list that collects each yield of a `Map`.
     collected: BTreeMap<Var, Var>,
+    /// The results of the statements that run once in an auction, not being in a body.
+    top_level: BTreeSet<Var>,
+    /// How many aborts have been met so far.
+    aborts: usize,
 }
 
 pub fn report(split: &Split, source: Source) -> Vec<Release> {
@@ -79,20 +114,71 @@ pub fn report(split: &Split, source: Source) -> Vec<Release> {
         secrets: BTreeMap::new(),
         columns: BTreeSet::new(),
         collected: BTreeMap::new(),
+        top_level: BTreeSet::new(),
+        aborts: 0,
     };
-    split.central.visit(|statement| reporter.statement(statement));
+    split.central.stages.iter().for_each(|stage| reporter.stage(stage));
+    let influence = Influence::of(&split.central);
     let (words, lines) = (Words::new(reporter.program, &reporter.labels), Lines::of(source));
-    let describe = |(place, gathered): (usize, &Gathered)| {
-        let depends_on = match place < MAX_TRACED {
-            true => reporter.depends_on(&gathered.values),
-            false => vec!["any of the secrets".into()],
+    let mut releases = Vec::from_iter(equivocation(&split.central, &influence, source));
+    for (place, gathered) in reporter.gathered.iter().enumerate() {
+        let (depends_on, causes) = if gathered.kind == ReleaseKind::Input {
+            (Vec::new(), Causes::default())
+        } else if place < MAX_TRACED {
+            (reporter.depends_on(&gathered.values), influence.behind(&gathered.deciders, gathered.aborts))
+        } else {
+            (vec!["any of the secrets".into()], influence.everything())
         };
-        reporter.describe(gathered, depends_on, &words, source, lines.line(gathered.call))
-    };
-    reporter.gathered.iter().enumerate().map(describe).collect()
+        releases.push(reporter.describe(
+            gathered,
+            depends_on,
+            &causes,
+            &words,
+            source,
+            lines.line(gathered.call),
+        ));
+    }
+    releases
+}
+
+/// `abort if .. equivocates` is a part of the interface, and no statement.
+fn equivocation(program: &Program, influence: &Influence, source: Source) -> Option<Release> {
+    let interface = &program.interface;
+    if interface.equivocation_aborts.is_empty() {
+        return None;
+    }
+    let who = sway::parties(interface, &interface.equivocation_aborts);
+    let swayed_by = sway::sways(program, &influence.behind(&[], 0));
+    let line = source.text.lines().position(|line| prose::without_comment(line).contains("equivocates"));
+    Some(Release {
+        kind: ReleaseKind::Abort,
+        line: line.unwrap_or(0) + 1,
+        to: "everyone".into(),
+        conditional: true,
+        depends_on: Vec::new(),
+        text: format!("If {who} signs two versions of one bid, the auction aborts and blames that party."),
+        content: Content::of_shape(&Shape::Scalar(Scalar::Party), Some(who.clone())),
+        what: who,
+        sway_sentences: sway::sentences(interface, &swayed_by),
+        swayed_by,
+    })
 }
 
 impl Reporter<'_> {
+    fn stage(&mut self, statements: &[Statement]) {
+        let first = self.gathered.len();
+        for statement in statements {
+            self.top_level.extend(&statement.results);
+            statement.visit(&mut |inner| self.statement(inner));
+        }
+        // An abort takes back the outputs of its whole stage, those before it too.
+        for gathered in &mut self.gathered[first..] {
+            if gathered.kind == ReleaseKind::Output {
+                gathered.aborts = self.aborts;
+            }
+        }
+    }
+
     fn statement(&mut self, statement: &Statement) {
         let Statement { results, op, .. } = statement;
         match op {
@@ -123,6 +209,7 @@ impl Reporter<'_> {
             }
             Op::Abort { guilty, when } => {
                 self.gather(ReleaseKind::Abort, statement, 0, Formula::anyone(), *when, &[*guilty]);
+                self.aborts += 1;
             }
             _ => {}
         }
@@ -172,6 +259,8 @@ impl Reporter<'_> {
                 conditions: Vec::new(),
                 values: Vec::new(),
                 results: Vec::new(),
+                deciders: Vec::new(),
+                aborts: 0,
             });
         }
         let gathered = &mut self.gathered[index];
@@ -179,12 +268,17 @@ impl Reporter<'_> {
         gathered.conditions.push(when);
         gathered.values.extend(values);
         gathered.results.extend(&at.results);
+        gathered.deciders.extend(&at.results);
+        gathered.deciders.extend(at.op.operands());
+        gathered.deciders.extend(at.op.clone().named_in_labels_mut().into_iter().map(|party| *party));
+        gathered.aborts = self.aborts;
     }
 
     fn describe(
         &self,
         gathered: &Gathered,
         depends_on: Vec<String>,
+        causes: &Causes,
         words: &Words,
         source: Source,
         line: usize,
@@ -197,13 +291,14 @@ impl Reporter<'_> {
         };
         let conditional = !gathered.conditions.contains(&None);
         let only_if = if conditional && !row_by_row { self.condition(gathered) } else { String::new() };
+        let excerpt = source.excerpt(gathered.span);
         let what = match kind {
             ReleaseKind::Input => interface.inputs[place].name.clone(),
             ReleaseKind::Output => interface.outputs[place].name.clone(),
             ReleaseKind::Declassify => {
-                self.name(gathered).unwrap_or_else(|| quoted(source.excerpt(gathered.span)))
+                self.name(gathered).unwrap_or_else(|| prose::shortened(&prose::declassified(excerpt)))
             }
-            ReleaseKind::Abort => quoted(source.excerpt(gathered.span)),
+            ReleaseKind::Abort => prose::shortened(&prose::blamed(excerpt)),
         };
         let text = match kind {
             ReleaseKind::Input => {
@@ -225,7 +320,35 @@ impl Reporter<'_> {
         };
         let (to, depends_on) =
             (to.replace('`', ""), depends_on.iter().map(|name| name.replace('`', "")).collect());
-        Release { kind, line, what, to, conditional, depends_on, text: capitalised(text) }
+        let content = self.content(gathered, excerpt);
+        let swayed_by = sway::sways(self.program, causes);
+        let sway_sentences = sway::sentences(interface, &swayed_by);
+        let text = capitalised(text);
+        Release { kind, line, what, to, conditional, depends_on, text, content, swayed_by, sway_sentences }
+    }
+
+    fn content(&self, gathered: &Gathered, excerpt: &str) -> Content {
+        let interface = &self.program.interface;
+        match gathered.kind {
+            ReleaseKind::Input => Content::of_shape(&interface.inputs[gathered.place].shape, None),
+            ReleaseKind::Declassify => {
+                let is_repeated = |result| !self.top_level.contains(&result);
+                Content::of_declassify(
+                    self.program,
+                    &gathered.results,
+                    is_repeated,
+                    prose::declassified(excerpt),
+                )
+            }
+            ReleaseKind::Output => {
+                let output = &interface.outputs[gathered.place];
+                let expression = prose::output_value(excerpt).unwrap_or_else(|| output.name.clone());
+                Content::of_shape(&output.shape, Some(expression))
+            }
+            ReleaseKind::Abort => {
+                Content::of_shape(&Shape::Scalar(Scalar::Party), Some(prose::blamed(excerpt)))
+            }
+        }
     }
 
     fn condition(&self, gathered: &Gathered) -> String {
@@ -302,32 +425,4 @@ pub fn public_anyway(interface: &Interface) -> Vec<String> {
         facts.insert(0, format!("Each auction's {}.", listed(&parameters)));
     }
     facts
-}
-
-/// A path without the positions in its arrays, or the mark of an optional's flag.
-fn whole(path: &str) -> &str {
-    path.split(['[', '?']).next().unwrap_or(path)
-}
-
-/// The operand of a `declassify` or an `abort`, on one line.
-fn quoted(source: &str) -> String {
-    const MAX_CHARACTERS: usize = 60;
-    let words: Vec<_> = source.trim_end_matches(';').split_whitespace().skip(1).collect();
-    let operand = words[..words.iter().rposition(|&word| word == "to").unwrap_or(words.len())].join(" ");
-    match operand.char_indices().nth(MAX_CHARACTERS) {
-        Some((cut, _)) => format!("{}...", &operand[..cut]),
-        None => operand,
-    }
-}
-
-fn listed(items: &[String]) -> String {
-    match items {
-        [most @ .., last] if !most.is_empty() => format!("{} and {last}", most.join(", ")),
-        _ => items.concat(),
-    }
-}
-
-fn capitalised(mut text: String) -> String {
-    text.get_mut(..1).into_iter().for_each(str::make_ascii_uppercase);
-    text
 }

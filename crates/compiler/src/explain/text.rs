@@ -4,11 +4,28 @@ use super::{Cost, Explanation, Sent, Variable};
 use std::{collections::BTreeSet, fmt};
 
 impl Explanation {
-    /// Who learns what, and nothing else.
+    /// Who learns what and who can sway it, and nothing else.
     pub fn release_report(&self) -> String {
         let mut report = format!("What is taken on trust\n  {}\n\nWho learns what\n", self.assumption);
-        for release in &self.releases {
-            report += &format!("  line {}: {}\n", release.line, release.text);
+        for (place, release) in self.releases.iter().enumerate() {
+            report += &format!("  line {}: {}\n    {}\n", release.line, release.text, release.content);
+            let Some(heading) = release.sway_heading() else { continue };
+            let alike = self.releases[..place].iter().find(|earlier| earlier.swayed_by == release.swayed_by);
+            // A line number must not be ambiguous, and "nobody" is shorter than a reference.
+            if let Some(earlier) = alike
+                && !release.swayed_by.is_empty()
+                && self
+                    .releases
+                    .iter()
+                    .all(|other| other.line != earlier.line || other.swayed_by == earlier.swayed_by)
+            {
+                report += &format!("    {heading} as for line {}.\n", earlier.line);
+                continue;
+            }
+            report += &format!("    {heading}\n");
+            for sentence in &release.sway_sentences {
+                report += &format!("      - {sentence}\n");
+            }
         }
         report += "\nWhat is public in any case\n";
         self.public_anyway.iter().for_each(|fact| report += &format!("  {fact}\n"));

@@ -125,7 +125,8 @@ impl Rules<'_> {
                 Diagnostic::new("untrusted", clause.span, format!("`{name}` is whatever its sender chooses"))
                     .here("so nobody else can trust it yet")
                     .help(
-                        "write `trust: sender`, and `endorse` the input where everyone accepts it as given",
+                        "write `trust: sender`, and `endorse` the input where everyone accepts it as given. \
+                         That lets its sender sway all that follows from it, releases too",
                     ),
             );
         }
@@ -159,7 +160,7 @@ impl Rules<'_> {
                 let error =
                     Diagnostic::new("endorse-changes-readers", clause.span, "`endorse` cannot add readers")
                         .here(format!("{culprit} would learn {source}"))
-                        .help("leave out `read`, and release the endorsed value with `declassify`");
+                        .help(format!("leave out `read`, and release the endorsed value with `declassify`. That lets {culprit} learn it"));
                 self.refuse_with(error, &chain);
             }
         }
@@ -174,7 +175,10 @@ impl Rules<'_> {
                 let message = format!("{culprit} would vouch for what it cannot read");
                 let error = Diagnostic::new("opaque-endorse", self.at, message)
                     .here(format!("it has a say in this value, and may not read {source}"))
-                    .help("endorse each input on its own, before it meets any secret of another's");
+                    .help(
+                        "`endorse` each input on its own, before it meets any secret of another's. \
+                         That lets its sender sway all that follows from it, releases too",
+                    );
                 self.refuse_with(error, &chain);
             }
         }
@@ -190,7 +194,10 @@ impl Rules<'_> {
                 let error =
                     Diagnostic::new("declassify-changes-trust", clause.span, "`declassify` cannot add trust")
                         .here(format!("{culprit} can sway it, through {source}"))
-                        .help("leave out `trust`, and `endorse` the input before it is used");
+                        .help(format!(
+                            "leave out `trust`, and `endorse` the input before it is used. \
+                            That lets {culprit} sway what is released"
+                        ));
                 self.refuse_with(error, &chain);
             }
         }
@@ -205,7 +212,10 @@ impl Rules<'_> {
                 format!("{culprit} would learn of {source}"),
             )
             .here("whether this is released depends on it")
-            .help("release the condition first, or choose under it and `declassify` the choice afterwards");
+            .help(format!(
+                "release the condition first, or choose under it and `declassify` the choice afterwards. \
+                 That lets {culprit} learn the condition, or what the choice tells of it"
+            ));
             self.refuse_with(error, &chain);
         }
         for steering in [value].into_iter().chain(when) {
@@ -218,8 +228,10 @@ impl Rules<'_> {
                 let error =
                     Diagnostic::new("steered-release", self.at, format!("{culprit} can steer this release"))
                         .here(format!("by its choice of {source}, it picks what is revealed of a secret"))
-                        .help(format!(
-                            "if any {source} is fair play, `endorse` it to {{trust: all}} before it is used"
+                        .help(endorse_hint(
+                            &source,
+                            &culprit,
+                            "pick what is revealed, and so aim at another party's secret",
                         ));
                 self.refuse_with(error, &chain);
             }
@@ -240,7 +252,7 @@ impl Rules<'_> {
                 chooser,
                 "secret-recipient",
                 &format!("who gets `{name}`"),
-                "release that first; to keep it secret, give every member an optional output instead",
+                "to keep it secret, give every member an optional output instead",
             );
         }
         let audience = to.map_or_else(Formula::anyone, |to| self.labels.party(to, when));
@@ -293,7 +305,7 @@ impl Rules<'_> {
                 cause,
                 "secret-abort",
                 "whether the auction aborts, and who is named",
-                "`declassify` the condition if it may be known, or treat a bad bid as no bid",
+                "treat a bad bid as no bid",
             );
             if let Some(Failure { chain, source, culprit }) = self.corruptible(cause, &itself) {
                 let error = Diagnostic::new(
@@ -315,7 +327,7 @@ impl Rules<'_> {
             value,
             &format!("secret-{kind}"),
             what,
-            "`declassify` it first, or go over a public bound and choose inside by the secret",
+            "go over a public bound, and choose inside by the secret",
         );
         self.trusted(value, &format!("untrusted-{kind}"), what);
     }
@@ -338,7 +350,7 @@ impl Rules<'_> {
                 named,
                 "secret-recipient",
                 "whom this label names",
-                "release that first; to keep it secret, give every member an optional output instead",
+                "to keep it secret, give every member an optional output instead",
             );
             self.trusted(named, "untrusted-recipient", "whom this label names");
         }
@@ -381,7 +393,10 @@ impl Rules<'_> {
             false => ("leak", format!("{culprit} would learn {source}")),
         };
         let clause = Words::new(self.program, self.labels).read_clause(self.labels, audience);
-        let help = format!("if that is meant, say so: `declassify` the value to {{read: {clause}}}");
+        let help = format!(
+            "if that is meant, say so: `declassify` the value to {{read: {clause}}}. \
+             That lets them learn the whole value, and all that it tells of {source}"
+        );
         self.refuse_with(Diagnostic::new(code, self.at, message).here(here).help(help), &chain);
     }
 
@@ -389,15 +404,19 @@ impl Rules<'_> {
         let Some(Failure { chain, source, culprit }) = self.corruptible(value, allowed) else { return };
         let error = Diagnostic::new("untrusted", self.at, format!("{culprit} can sway a trusted value"))
             .here(here)
-            .help(format!("if any {source} is fair play, `endorse` it to {{trust: all}} before it is used"));
+            .help(endorse_hint(&source, &culprit, "sway this value, and all else that follows from it"));
         self.refuse_with(error, &chain);
     }
 
-    fn public(&mut self, value: Var, code: &str, what: &str, help: &str) {
+    /// `hidden` says how to do without a release.
+    fn public(&mut self, value: Var, code: &str, what: &str, hidden: &str) {
         let Some(Failure { chain, source, .. }) = self.unreadable(value, &Formula::anyone()) else { return };
         let error = Diagnostic::new(code, self.at, format!("anyone would learn of {source}"))
             .here(format!("it decides {what}, which cannot be hidden"))
-            .help(help);
+            .help(format!(
+                "{hidden}; or `declassify` it to {{read: all}} first. \
+                 That lets everyone learn it, and all that it tells of {source}"
+            ));
         self.refuse_with(error, &chain);
     }
 
@@ -406,7 +425,7 @@ impl Rules<'_> {
         let Some(Failure { chain, source, culprit }) = self.corruptible(value, &allowed) else { return };
         let error = Diagnostic::new(code, self.at, format!("{culprit} can choose {what}"))
             .here(format!("this follows from {source}"))
-            .help(format!("if any {source} is fair play, `endorse` it to {{trust: all}} before it is used"));
+            .help(endorse_hint(&source, &culprit, &format!("choose {what}")));
         self.refuse_with(error, &chain);
     }
 
@@ -439,6 +458,14 @@ impl Rules<'_> {
             self.errors.push(error);
         }
     }
+}
+
+/// An `endorse` silences the checker and prevents nothing, so the hint says what the culprit can then do.
+fn endorse_hint(source: &str, culprit: &str, power: &str) -> String {
+    format!(
+        "only if any {source} is fair play, `endorse` it to {{trust: all}} before it is used. \
+         That lets {culprit} {power}"
+    )
 }
 
 fn named_variables(who: &Principal) -> Vec<Var> {

@@ -202,7 +202,8 @@ fn unsendable(draft: &Draft, column: Var, hardening: Option<&Clause>) -> Diagnos
         Some(clause) => Diagnostic::new("no-mechanism", clause.span, message)
             .here(format!("{enough} operators could alter it in shares"))
             .note("only a commitment is stronger, and nothing can be computed on a commitment until it is opened")
-            .help("`declassify` it to {read: all} for every bid, in this stage and before any abort; or drop `despite`"),
+            .help("drop `despite`; or `declassify` it to {read: all} for every bid, in this stage and before any abort. \
+                 That lets everyone read every bid, the losing ones too"),
         None => Diagnostic::new("no-mechanism", program.authored(program[column].site), message)
             .here(format!("however it reaches the committee, {enough} operators could read it"))
             .help("drop `despite` from `read`"),

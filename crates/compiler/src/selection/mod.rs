@@ -137,8 +137,13 @@ impl Draft {
     /// A new variable with another's name, scalar and label.
     fn fresh(&mut self, like: Var, depth: u8, mechanism: Mechanism) -> Var {
         let Variable { ty, name, site, .. } = &self.program[like];
-        let variable =
-            Variable { ty: Type { depth, ..*ty }, name: name.clone(), site: *site, mentions: Vec::new() };
+        let variable = Variable {
+            ty: Type { depth, ..*ty },
+            name: name.clone(),
+            site: *site,
+            mentions: Vec::new(),
+            released_type: None,
+        };
         self.program.variables.push(variable);
         self.demands.push(self.demand(like).clone());
         self.origins.push(self.origins[like.index()]);

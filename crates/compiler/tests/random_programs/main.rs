@@ -4,6 +4,7 @@
 mod central;
 mod committee;
 mod generator;
+mod sway;
 
 use bulkhead_compiler::{Mechanism, Options, Split};
 use bulkhead_engine::Engine;

@@ -399,6 +399,7 @@ impl Generator {
             name: None,
             site: SiteId(0),
             mentions: Vec::new(),
+            released_type: None,
         });
         Var(self.compiled.mechanisms.len() as u32 - 1)
     }

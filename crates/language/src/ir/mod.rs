@@ -53,6 +53,9 @@ pub struct Variable {
     pub site: SiteId,
     /// Every place where the author's source binds it to a name or reads it by one, for editors.
     pub mentions: Vec<Span>,
+    /// A `declassify` in the source becomes one statement for each scalar. The result of the first has the source's
+    /// type of the whole value, for whoever must say what is released.
+    pub released_type: Option<String>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -113,7 +113,13 @@ impl Builder {
     }
 
     fn variable(&mut self, ty: Type, level: usize) -> Var {
-        self.variables.push(Variable { ty, name: None, site: self.site, mentions: Vec::new() });
+        self.variables.push(Variable {
+            ty,
+            name: None,
+            site: self.site,
+            mentions: Vec::new(),
+            released_type: None,
+        });
         self.facts.push(Fact::Nothing);
         self.ceilings.push(ty.scalar);
         self.levels.push(level);

@@ -61,6 +61,7 @@ impl<'a> Lowerer<'a> {
         when: Option<Var>,
     ) -> Lowered<Term<'a>> {
         let value = self.settle(value)?;
+        self.released_type = (change == Change::Declassify).then(|| self.type_of(&value).to_string());
         self.relabel(value, Labelling { change, label, owners: Owners::default(), when })
     }
 
@@ -116,7 +117,9 @@ impl<'a> Lowerer<'a> {
             Change::Endorse => Op::Endorse { value, to, when },
             Change::Declassify => Op::Declassify { value, to, when },
         };
-        Ok(self.builder.single(op, self.builder.ty(value)))
+        let result = self.builder.single(op, self.builder.ty(value));
+        self.builder.variables[result.index()].released_type = self.released_type.take();
+        Ok(result)
     }
 
     pub fn label(&mut self, label: &'a syntax::Label, owners: Owners) -> Lowered<Label> {

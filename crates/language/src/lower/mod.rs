@@ -81,6 +81,8 @@ struct Lowerer<'a> {
     guards: Vec<Var>,
     /// Whether this stage has not aborted so far, once it may have.
     running: Option<Var>,
+    /// The type of the value that is being declassified, until its first scalar has been.
+    released_type: Option<String>,
 
     interface: Interface,
     state: Vec<ir::State>,
@@ -110,6 +112,7 @@ impl<'a> Lowerer<'a> {
             assignments: Vec::new(),
             guards: Vec::new(),
             running: None,
+            released_type: None,
             interface: outside::blank_interface(),
             state: Vec::new(),
             lasting: Vec::new(),

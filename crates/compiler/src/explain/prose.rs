@@ -1,0 +1,59 @@
+//! Pieces of source, and lists of things, as they stand in a sentence.
+
+/// A path without the positions in its arrays, or the mark of an optional's flag.
+pub fn whole(path: &str) -> &str {
+    path.split(['[', '?']).next().unwrap_or(path)
+}
+
+/// A line of source up to its comment. The language has no strings, so `//` always begins one.
+pub fn without_comment(line: &str) -> &str {
+    line.split("//").next().unwrap_or(line)
+}
+
+/// Comments are left out: on one line, a comment could pass for the code that follows it.
+fn on_one_line(source: &str) -> String {
+    let words: Vec<&str> = source.lines().flat_map(|line| without_comment(line).split_whitespace()).collect();
+    words.join(" ").trim_end_matches([';', ' ']).to_owned()
+}
+
+/// What stands between `declassify` and its label, whose braces are the last.
+pub fn declassified(expression: &str) -> String {
+    let text = on_one_line(expression);
+    let start = text.find("declassify").map_or(0, |place| place + "declassify".len());
+    let operand = text[start..].rsplit_once('{').map_or(&text[start..], |(operand, _)| operand).trim();
+    operand.strip_suffix("to").unwrap_or(operand).trim_end().to_owned()
+}
+
+/// What follows the `=` of an `output`, if it has one.
+pub fn output_value(statement: &str) -> Option<String> {
+    on_one_line(statement).split_once('=').map(|(_, value)| value.trim().to_owned())
+}
+
+/// What follows `abort`.
+pub fn blamed(statement: &str) -> String {
+    let text = on_one_line(statement);
+    text.strip_prefix("abort").unwrap_or(&text).trim().to_owned()
+}
+
+/// Short enough to serve as a name.
+pub fn shortened(text: &str) -> String {
+    const MAX_CHARACTERS: usize = 60;
+    match text.char_indices().nth(MAX_CHARACTERS) {
+        Some((cut, _)) => format!("{}...", &text[..cut]),
+        None => text.to_owned(),
+    }
+}
+
+pub fn listed(items: &[String]) -> String {
+    match items {
+        [most @ .., last] if !most.is_empty() => format!("{} and {last}", most.join(", ")),
+        _ => items.concat(),
+    }
+}
+
+pub fn capitalised(mut text: String) -> String {
+    if let Some(first) = text.get_mut(..1) {
+        first.make_ascii_uppercase();
+    }
+    text
+}
