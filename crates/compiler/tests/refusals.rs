@@ -30,8 +30,8 @@ fn refusal(title: &str, patch: &str, code: &str) -> String {
     let Err(errors) = compile(&bad, Options::default()) else { panic!("accepted: {title}") };
     let rendered = Diagnostic::render_all(&errors, Source { path: "case.bh", text: &bad }, false);
     assert!(errors.iter().any(|error| error.code == code), "{title}: expected {code}, but got\n{rendered}");
-    for help in errors.iter().filter_map(|error| error.help.as_ref()) {
-        let suggests_a_downgrade = help.contains("endorse") || help.contains("declassify");
+    for help in errors.iter().flat_map(|error| error.help.iter().chain(&error.notes)) {
+        let suggests_a_downgrade = help.contains("`endorse`") || help.contains("`declassify`");
         assert!(
             !suggests_a_downgrade || help.contains("That lets "),
             "it does not say what it gives away: {help}"

@@ -115,8 +115,12 @@ fn refusal(program: &Program, own: &OpenInput, at: Span) -> Diagnostic {
     Diagnostic::new("open-endorse", at, format!("`{name}` is endorsed as if it were sealed"))
         .here("whoever sends last can fit its bid to the others")
         .related(own.span, "this travels in the clear, so operators read it before the close")
-        .help("seal it with `read: sender`, and `declassify` it after the `endorse`")
+        .help(
+            "seal it with `read: sender`, and `declassify` it after the `endorse`. \
+               That lets everyone read it after the close, and nobody before",
+        )
         .note(
-            "if bidders are meant to see each other's bids, say so: `endorse` it to {read: all, trust: all}",
+            "if bidders are meant to see each other's bids, say so: `endorse` it to {read: all, trust: all}. \
+             That lets an operator's friend send last, and decide the outcome",
         )
 }
