@@ -257,8 +257,11 @@ impl<'a> Influence<'a> {
 
     fn recall(&mut self, state: usize, result: Var) {
         self.add(Node::Value(result), Node::State(state));
-        // This says which earlier auctions it continues.
-        self.add(Node::Value(result), Node::Cause(Cause::AuctionNumber));
+        // The key says which auctions continue each other, and each of them has its say in that.
+        for &word in self.program.interface.state_key.iter().flatten() {
+            self.add(Node::Value(result), Node::Cause(Cause::Parameter(word)));
+            self.add(Node::State(state), Node::Cause(Cause::Parameter(word)));
+        }
     }
 }
 

@@ -130,12 +130,6 @@ pub fn parties(interface: &Interface, givers: &[Giver]) -> String {
 }
 
 fn parameter_name(interface: &Interface, word: usize) -> &str {
-    let mut end = 0;
-    for parameter in &interface.parameters {
-        end += parameter.shape.columns().len();
-        if word < end {
-            return &parameter.name;
-        }
-    }
-    "a parameter"
+    let parameter = interface.parameter_words().find(|(_, words)| words.contains(&word));
+    parameter.map_or("a parameter", |(field, _)| &field.name)
 }

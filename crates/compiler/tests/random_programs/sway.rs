@@ -191,11 +191,12 @@ fn column_name(program: &Program, wanted: usize, column: usize) -> Option<String
 
 fn last_outcome(program: &Program, rounds: &[Round]) -> Outcome {
     let mut last = Outcome::default();
-    let mut state = None;
+    let mut states = BTreeMap::new();
     for round in rounds {
-        let (outcome, left) = round.run(program, state);
+        let key = program.interface.state_key_of(&round.parameters);
+        let (outcome, left) = round.run(program, states.remove(&key));
         last = outcome;
-        state = Some(left);
+        states.insert(key, left);
     }
     last
 }
