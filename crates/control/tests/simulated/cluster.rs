@@ -46,7 +46,7 @@ pub struct Cluster {
     pub failures: Arc<Mutex<Vec<Error>>>,
 }
 
-fn admin_key() -> SecretKey {
+pub fn admin_key() -> SecretKey {
     SecretKey::from_seed(&[99; 32])
 }
 

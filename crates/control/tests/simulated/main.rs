@@ -3,6 +3,7 @@
 
 mod cluster;
 mod coming_back;
+mod replaced;
 mod seeds;
 mod stand_in;
 mod workers;

@@ -1,0 +1,234 @@
+//! An honest operator replaces a control node that is only cut off. Later, two cheaters use the old one.
+//!
+//! Operator 2 has the machines `old2` and `new2`. The cheaters 0 and 1 run `c0` and `c1` towards one half of
+//! the honest processes, and `b0` and `b1` towards the other. Each half would then be a quorum.
+
+use crate::{
+    cluster::{ALL, admin_key},
+    stand_in::LIMITS,
+};
+use bulkhead_control::{Config, message::Greeting};
+use bulkhead_host::{
+    Host,
+    backend::{Acceptor, Attempt, Backends, Connection, Network, Writer},
+};
+use bulkhead_log::{Final, Message, Place, Verifier, View};
+use bulkhead_primitives::{OperatorId, PublicKey, SecretKey, codec};
+use bulkhead_protocol::{
+    admin::{Phase, Reply, Request, Status},
+    fixtures::operator_key,
+    genesis::{self, Contact},
+};
+use bulkhead_simulator::{Simulation, World};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
+use tokio::sync::watch;
+
+const FOUNDERS: [&str; 7] = ["c0", "c1", "old2", "c3", "c4", "c5", "c6"];
+
+#[derive(Clone, Copy)]
+enum Act {
+    Founding,
+    Replacing,
+    /// The old node is shown no block up to this view, so that it never learns of its successor.
+    Cheating { hidden: View },
+}
+
+impl Act {
+    /// The machine that `from` reaches when it calls an operator, if any.
+    fn route(self, from: &str, operator: usize) -> Option<&'static str> {
+        let machines = match (self, from) {
+            (Self::Founding, _) => FOUNDERS,
+            (Self::Replacing, "old2") => return None,
+            (Self::Replacing, _) => ["c0", "c1", "new2", "c3", "c4", "c5", "c6"],
+            (Self::Cheating { .. }, "old2") => ["c0", "c1", "", "", "", "", ""],
+            (Self::Cheating { .. }, "c0" | "c1") => ["c0", "c1", "old2", "c3", "c4", "", ""],
+            (Self::Cheating { .. }, "c3" | "c4") => ["c0", "c1", "", "c3", "c4", "", ""],
+            (Self::Cheating { .. }, _) => ["b0", "b1", "new2", "", "", "c5", "c6"],
+        };
+        Some(machines[operator]).filter(|machine| !machine.is_empty())
+    }
+}
+
+/// One machine's network, which connects it as the act says.
+struct Routed {
+    inner: Arc<dyn Network>,
+    from: &'static str,
+    act: Arc<Mutex<Act>>,
+}
+
+struct RoutedWriter {
+    inner: Box<dyn Writer>,
+    from: &'static str,
+    to: &'static str,
+    operator: usize,
+    act: Arc<Mutex<Act>>,
+    /// Known from the link's first frame on.
+    is_log: Option<bool>,
+}
+
+impl Network for Routed {
+    fn listen<'a>(&'a self, address: &'a str, key: &'a SecretKey) -> Attempt<'a, Box<dyn Acceptor>> {
+        self.inner.listen(address, key)
+    }
+
+    fn connect<'a>(
+        &'a self,
+        address: &'a str,
+        key: &'a SecretKey,
+        peer: &'a PublicKey,
+    ) -> Attempt<'a, Connection> {
+        Box::pin(async move {
+            let operator = address[1..2].parse().unwrap();
+            let to = self.act.lock().route(self.from, operator).ok_or(io::ErrorKind::TimedOut)?;
+            let connection = self.inner.connect(&format!("{to}:1"), key, peer).await?;
+            let writer = RoutedWriter {
+                inner: connection.writer,
+                from: self.from,
+                to,
+                operator,
+                act: self.act.clone(),
+                is_log: None,
+            };
+            Ok(Connection { writer: Box::new(writer), ..connection })
+        })
+    }
+}
+
+impl RoutedWriter {
+    /// All the cheating: keep the old blocks from the old node, and submit an entry on this side alone.
+    fn cheat(&self, frames: Vec<Bytes>, hidden: View) -> Vec<Bytes> {
+        let mut sent = Vec::new();
+        for frame in frames {
+            match codec::decode(&frame) {
+                Ok(Message::Finals(_)) if self.to == "old2" => continue,
+                Ok(Message::Block(block)) if self.to == "old2" && block.view <= hidden => continue,
+                Ok(Message::Pulse(pulse)) if pulse.tip <= hidden => {
+                    let entry = Bytes::from("only on one side");
+                    sent.push(codec::encode(&Message::Entry { tip: pulse.tip, entry }));
+                }
+                _ => {}
+            }
+            sent.push(frame);
+        }
+        sent
+    }
+}
+
+impl Writer for RoutedWriter {
+    fn write(&mut self, mut frames: Vec<Bytes>) -> Attempt<'_, ()> {
+        Box::pin(async move {
+            let act = *self.act.lock();
+            if act.route(self.from, self.operator) != Some(self.to) {
+                return Err(io::ErrorKind::BrokenPipe.into());
+            }
+            let is_log = *self.is_log.get_or_insert(frames[0] == codec::encode(&Greeting::Log));
+            if let Act::Cheating { hidden } = act
+                && is_log
+                && matches!(self.from, "c0" | "c1")
+            {
+                frames = self.cheat(frames, hidden);
+            }
+            self.inner.write(frames).await
+        })
+    }
+}
+
+struct Stage {
+    world: World,
+    act: Arc<Mutex<Act>>,
+    statuses: BTreeMap<&'static str, watch::Receiver<Status>>,
+}
+
+impl Stage {
+    fn boot(&mut self, name: &'static str, operator: u8) {
+        let contact = |operator: u8| Contact {
+            key: operator_key(OperatorId(operator)).public().clone(),
+            control: format!("c{operator}:1"),
+            gateways: Vec::new(),
+        };
+        let config = Config {
+            cluster: genesis::Cluster { operators: ALL.map(contact).into() },
+            listen: format!("{name}:1"),
+            admin: admin_key().public().clone(),
+            workers: Vec::new(),
+            policy: Default::default(),
+        };
+        let backends = self.world.machine(name).boot().backends().clone();
+        let network = Routed { inner: backends.network.clone(), from: name, act: self.act.clone() };
+        let host = Host::new(Backends { network: Arc::new(network), ..backends });
+        let (publish, status) = watch::channel(Status::default());
+        self.statuses.insert(name, status);
+        let key = operator_key(OperatorId(operator));
+        host.spawn(bulkhead_control::run_watched(host.clone(), config, key, publish)).detach();
+    }
+
+    fn status(&self, name: &str) -> Status {
+        self.statuses[name].borrow().clone()
+    }
+
+    async fn pass(&self, seconds: u64) {
+        self.world.sleep(Duration::from_secs(seconds)).await;
+    }
+
+    async fn ask(&self, operator: u8, request: Request) -> Reply {
+        let key = operator_key(OperatorId(operator));
+        let address = format!("c{operator}:1");
+        let mut link = self.world.host().connect(&address, &admin_key(), key.public(), LIMITS).await.unwrap();
+        link.sender.send(codec::encode(&request));
+        codec::decode(&link.receiver.recv().await.unwrap()).unwrap()
+    }
+
+    /// An operator's log, which the offline verifier must accept.
+    async fn log(&self, operator: u8) -> Vec<Place> {
+        let Reply::Genesis(genesis) = self.ask(operator, Request::Genesis).await else { panic!() };
+        let Reply::Log { finals, .. } = self.ask(operator, Request::Log { after: 0 }).await else { panic!() };
+        let mut verifier = Verifier::new(&genesis.statement.roster().unwrap());
+        let mut places = Vec::new();
+        for encoded in finals {
+            let lot: Final = codec::decode(&encoded).unwrap();
+            verifier.extend(&lot).unwrap();
+            places.extend(lot.blocks.iter().map(|block| block.place()));
+        }
+        places
+    }
+}
+
+async fn attack(world: World) {
+    let act = Arc::new(Mutex::new(Act::Founding));
+    let mut stage = Stage { world: world.clone(), act: act.clone(), statuses: BTreeMap::new() };
+    for (operator, name) in ALL.into_iter().zip(FOUNDERS) {
+        stage.boot(name, operator);
+    }
+    stage.pass(10).await;
+    assert!(FOUNDERS.iter().all(|name| stage.status(name).phase == Phase::Ready));
+
+    *act.lock() = Act::Replacing;
+    stage.boot("new2", 2);
+    stage.pass(30).await;
+    assert_eq!(stage.status("new2").phase, Phase::Ready, "it has rejoined, so operator 2 is not faulty");
+
+    let hidden = stage.status("c3").log_tip;
+    *act.lock() = Act::Cheating { hidden };
+    for (operator, name) in [(0, "b0"), (1, "b1")] {
+        world.machine(name).restore(&world.machine(&format!("c{operator}")).image());
+        stage.boot(name, operator);
+    }
+    stage.pass(120).await;
+
+    let with_the_old = stage.log(3).await;
+    let with_the_new = stage.log(5).await;
+    assert!(with_the_old.iter().zip(&with_the_new).all(|(one, other)| one == other), "the log has forked");
+    assert!(stage.status("c5").log_tip > hidden, "the half with the new process goes on");
+    let old_node = &stage.status("c0").peers[1];
+    assert!(old_node.voting && old_node.round_trip_us.is_some(), "the cheaters did reach a live old node");
+}
+
+#[test]
+fn two_cheaters_cannot_fork_the_log_with_a_replaced_control_node_that_is_only_cut_off() {
+    for seed in 0..4 {
+        println!("seed {seed}");
+        Simulation::new(seed).time_limit(Duration::from_secs(900)).run(attack);
+    }
+}
