@@ -41,6 +41,7 @@ If you read only five, read 01, 21, 33, 40 and 71.
 | [42](42-founding.md) | Agreeing on seeds before there is a log |
 | [43](43-coming-back-and-moving.md) | Telling an old disk from a current one, and moving a shard |
 | [44](44-five-voters-and-lost-frames.md) | Five voters on a lossy network, and a mend that passed the failing seeds and was half of one |
+| [100](100-consensus-epochs.md) | A consensus epoch for each life of a control node |
 
 | | speed and scale |
 | --- | --- |

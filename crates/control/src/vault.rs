@@ -35,11 +35,28 @@ pub(crate) struct Contents {
     pub unused_for: BTreeMap<Epoch, Duration>,
     /// The highest life that this disk has announced.
     pub life: Life,
+    /// The nonces under which it has announced that life.
+    pub nonces: Vec<[u8; 16]>,
     /// This disk is known to have been empty or old, and the log has not recorded a new life since.
     pub rebuilding: bool,
     pub layout: Layout,
     /// The shards that a worker has said it serves, or may have served without this disk hearing of it.
     pub served: BTreeSet<Post>,
+}
+
+impl Contents {
+    pub fn note_announcement(&mut self, life: Life, nonce: [u8; 16]) {
+        if life > self.life {
+            self.life = life;
+            self.nonces.clear();
+        }
+        self.nonces.push(nonce);
+    }
+
+    /// Whether an announcement of our operator's must have come from another disk, or a later state of this one.
+    pub fn has_missed(&self, life: Life, nonce: [u8; 16]) -> bool {
+        life > self.life || (life == self.life && !self.nonces.contains(&nonce))
+    }
 }
 
 pub(crate) struct Vault {

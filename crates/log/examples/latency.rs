@@ -130,7 +130,7 @@ async fn operate(
     mut orders: mpsc::UnboundedReceiver<Order>,
     delivered: blocking::Sender<(u64, Instant)>,
 ) {
-    log.vote();
+    log.vote(bulkhead_log::ConsensusEpoch::FIRST);
     loop {
         tokio::select! {
             Some(order) = orders.recv() => match order {

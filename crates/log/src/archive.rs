@@ -123,7 +123,10 @@ mod tests {
             for view in 1..=40 {
                 let parent = Place { view: view - 1, digest: Digest::ZERO };
                 let blocks = vec![Block { view, parent, entries: vec![vec![0; 128 << 10].into()] }];
-                archive.append(Final { blocks, certificate: Bytes::new() }).await.unwrap();
+                archive
+                    .append(Final { blocks, descendants: Vec::new(), certificate: Bytes::new() })
+                    .await
+                    .unwrap();
                 assert!(archive.last_volume.len() <= 8);
             }
         });

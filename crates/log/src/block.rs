@@ -1,6 +1,6 @@
 //! Blocks, and the proof that they are final.
 
-use crate::engine::Rules;
+use crate::epoch::Current;
 use bulkhead_primitives::{Committee, Digest, OperatorId, Roster};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 pub const ENTRY_BYTES_MAX: usize = 1 << 20;
 pub const BLOCK_BYTES_MAX: usize = 2 << 20;
 
-/// One leader's turn. Views count from 1, and a view makes one block or none.
+/// One leader's turn. Views count from 1, and a view makes one block or none. A consensus epoch counts on
+/// from the last block before it, or a cheater could lead first in every epoch and end it at once.
 pub type View = u64;
 
 pub fn leader(committee: Committee, view: View) -> OperatorId {
@@ -59,13 +60,26 @@ pub(crate) fn weight(entry: &[u8]) -> usize {
 pub struct Final {
     /// Each is the parent of the next.
     pub blocks: Vec<Block>,
-    /// Simplex's finalization of the last block.
+    /// Empty unless the last of `blocks` ended its consensus epoch, and became final through these. They
+    /// are no part of the log, and their entries do not count.
+    pub descendants: Vec<Block>,
+    /// Simplex's finalization of the last block, or of the last descendant if there are any.
     pub certificate: Bytes,
 }
 
 impl Final {
     pub fn entries(&self) -> impl Iterator<Item = &Bytes> {
         self.blocks.iter().flat_map(|block| &block.entries)
+    }
+
+    /// The blocks and their descendants, oldest first.
+    pub(crate) fn chain(&self) -> impl DoubleEndedIterator<Item = &Block> {
+        self.blocks.iter().chain(&self.descendants)
+    }
+
+    /// The block that the certificate is for.
+    pub(crate) fn certified(&self) -> Option<&Block> {
+        self.descendants.last().or(self.blocks.last())
     }
 
     /// The last block's view.
@@ -80,28 +94,42 @@ pub enum Unproven {
     Gap(View),
     #[error("the log's block of view {0} is not signed by a quorum")]
     Certificate(View),
+    #[error("the log's blocks up to view {0} are not cut where their consensus epoch ends")]
+    EpochEnd(View),
 }
 
 /// Checks a copy of the log from genesis on, trusting nothing but the roster.
 pub struct Verifier {
-    rules: Rules,
+    epoch: Current,
     tip: Place,
 }
 
 impl Verifier {
     pub fn new(roster: &Roster) -> Self {
-        Self { rules: Rules::new(roster), tip: Place::genesis(roster) }
+        Self { epoch: Current::first(roster), tip: Place::genesis(roster) }
     }
 
     /// Accepts the next blocks of the log, or changes nothing.
     pub fn extend(&mut self, next: &Final) -> Result<(), Unproven> {
-        let tip = next.blocks.iter().try_fold(self.tip, |tip, block| {
-            if block.parent == tip { Ok(block.place()) } else { Err(Unproven::Gap(block.view)) }
-        })?;
-        match self.rules.check(&next.certificate) {
-            Some(proof) if proof.place == tip && tip != self.tip => self.tip = tip,
-            _ => return Err(Unproven::Certificate(next.view())),
+        let Some(last) = next.blocks.last() else { return Err(Unproven::Gap(self.tip.view)) };
+        let mut certified = self.tip;
+        for block in next.chain() {
+            if block.parent != certified {
+                return Err(Unproven::Gap(block.view));
+            }
+            certified = block.place();
         }
+        let proof = self.epoch.rules.check(&next.certificate);
+        if proof.is_none_or(|proof| proof.place != certified) {
+            return Err(Unproven::Certificate(last.view));
+        }
+        // No signature covers where the sender cut the blocks.
+        let chain = next.chain().cloned().collect();
+        if Final::cut(chain, next.certificate.clone(), &self.epoch.succession) != *next {
+            return Err(Unproven::EpochEnd(last.view));
+        }
+        self.tip = last.place();
+        self.epoch.follow(next);
         Ok(())
     }
 

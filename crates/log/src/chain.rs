@@ -2,6 +2,7 @@
 
 use crate::{Block, Error, Final, Place, View, engine::Proof, pool::entry_digest};
 use bulkhead_primitives::Digest;
+use bulkhead_protocol::ledger::Succession;
 use bytes::Bytes;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -9,7 +10,7 @@ const PROOFS_MAX: usize = 64;
 
 pub(crate) struct Chain {
     tip: Place,
-    /// The tip's finalization; `None` at genesis.
+    /// The tip's finalization; `None` at the start of a consensus epoch.
     certificate: Option<Bytes>,
     candidates: BTreeMap<Place, Block>,
     /// Finalizations above the tip, whose blocks we may still lack.
@@ -25,6 +26,11 @@ pub(crate) enum Step {
 impl Chain {
     pub fn new(genesis: Place) -> Self {
         Self { tip: genesis, certificate: None, candidates: BTreeMap::new(), proofs: BTreeMap::new() }
+    }
+
+    /// Begins the consensus epoch after the tip. Nothing above the tip counts in it.
+    pub fn begin_epoch(&mut self) {
+        *self = Self::new(self.tip);
     }
 
     pub fn tip(&self) -> Place {
@@ -71,23 +77,34 @@ impl Chain {
         }
     }
 
-    /// Whether blocks that a peer offers would be of use. We hold only one lot that does not reach down to
-    /// our tip, or a cheater could have us hold the whole log in memory.
+    /// Whether what a peer offers would be of use. A proof below all of ours always is: ours may be for
+    /// blocks past the end of the epoch, which nobody has kept.
     pub fn would_take(&self, offered: &Final) -> bool {
-        let reaches = offered.blocks.first().is_some_and(|block| block.parent.view <= self.tip.view);
-        offered.view() > self.tip.view && (reaches || self.proofs.is_empty())
+        let Some(certified) = offered.certified() else { return false };
+        let is_lowest = self.proofs.keys().all(|place| certified.view < place.view);
+        certified.view > self.tip.view && (is_lowest || self.is_reached_by(offered))
     }
 
-    /// Takes a proof, and as many of the blocks as hang from it.
-    pub fn take(&mut self, proof: Proof, blocks: Vec<Block>) {
+    fn is_reached_by(&self, offered: &Final) -> bool {
+        offered.chain().next().is_some_and(|block| block.parent.view <= self.tip.view)
+    }
+
+    /// Takes a proof, and as many of the offered blocks as hang from it.
+    pub fn take(&mut self, proof: Proof, offered: &Final) {
+        // We hold only one lot that does not reach down to our tip, or a cheater could have us hold the
+        // whole log in memory.
+        let has_room = self.proofs.is_empty() || self.is_reached_by(offered);
         let mut expected = proof.place;
         self.add_proof(proof);
-        for block in blocks.into_iter().rev() {
+        if !has_room {
+            return;
+        }
+        for block in offered.chain().rev() {
             if block.place() != expected {
                 return;
             }
             let place = std::mem::replace(&mut expected, block.parent);
-            self.add_candidate(place, block);
+            self.add_candidate(place, block.clone());
         }
     }
 
@@ -101,8 +118,9 @@ impl Chain {
         self.ancestry(parent).flat_map(|block| &block.entries).map(|entry| entry_digest(entry)).collect()
     }
 
-    /// Moves the tip up to the lowest proof, if all the blocks in between are here.
-    pub fn advance(&mut self) -> Result<Step, Error> {
+    /// Moves the tip up to the lowest proof, or to the epoch's last block if that comes first, once all the
+    /// blocks up to the proof are here.
+    pub fn advance(&mut self, succession: &Succession) -> Result<Step, Error> {
         let Some((&place, certificate)) = self.proofs.first_key_value() else { return Ok(Step::Done) };
         let root = self.ancestry(place).last().map_or(place, |oldest| oldest.parent);
         if root.view > self.tip.view {
@@ -113,8 +131,9 @@ impl Chain {
         }
         let mut blocks: Vec<_> = self.ancestry(place).cloned().collect();
         blocks.reverse();
-        let delivered = Final { blocks, certificate: certificate.clone() };
-        (self.tip, self.certificate) = (place, Some(delivered.certificate.clone()));
+        let delivered = Final::cut(blocks, certificate.clone(), succession);
+        self.tip = delivered.descendants.first().map_or(place, |child| child.parent);
+        self.certificate = Some(delivered.certificate.clone());
         let above = Place { view: place.view + 1, digest: Digest::ZERO };
         self.candidates = self.candidates.split_off(&above);
         self.proofs = self.proofs.split_off(&above);

@@ -1,4 +1,4 @@
-//! The operators' ordered log of opaque entries.
+//! The operators' ordered log.
 //!
 //! With at most t operators faulty:
 //!
@@ -11,22 +11,36 @@
 //! Agreement is Commonware's Simplex, which orders digests. Around it, this crate holds the entries that
 //! wait (`pool`), the blocks (`chain`, `archive`, `shelf`), and the engine's clock (`pace`).
 //!
+//! # Consensus epochs
+//!
+//! Simplex is safe only if an honest operator never contradicts its own votes. A restarted process may have
+//! an old disk that has forgotten some, and the process before it may even be running still. So no two
+//! processes of an operator vote in the same *consensus epoch*, and every vote signs its epoch.
+//!
+//! 1. A new process announces itself in the log. The first block that holds a valid announcement is the last
+//!    of its epoch, and the genesis of the next. The ledger's [`Succession`] says which are valid. That is
+//!    the only meaning that any entry has here.
+//! 2. That block may become final only through later blocks of its epoch. They are kept as its proof
+//!    ([`Final::descendants`]). Their entries do not count, and wait for another block.
+//! 3. Each epoch has an engine and a journal of its own. Views count on from one epoch to the next.
+//!
 //! # Following and voting
 //!
-//! A log starts as a follower. It submits and delivers, but runs no engine and signs nothing, because its
-//! disk may be an old one that has forgotten its votes. [`Log::vote`] starts the engine above the last
-//! block delivered. That is safe in three cases, and telling them apart is the caller's job:
+//! A log begins every epoch as a follower. It submits and delivers, but runs no engine and signs nothing.
+//! [`Log::vote`] starts the engine for one epoch, above the last block delivered, once that block is on the
+//! disk. That is safe in two cases, and telling them apart is the caller's job:
 //!
-//! 1. The operator has never voted in this cluster.
-//! 2. An entry with a nonce drawn after this process started has been delivered: the *fence*. The view
-//!    that made it final was notarized after the start and can never be nullified, so no earlier life of
-//!    this operator got past that view.
-//! 3. The disk is current. Nobody can know that, though [`Status::forgot_votes`] can refute it.
+//! 1. The ledger names this very process in that epoch.
+//! 2. The disk is current, and no other process of this operator runs. Nobody can know that, though
+//!    [`Status::forgot_votes`] can refute it.
+//!
+//! [`Succession`]: bulkhead_protocol::ledger::Succession
 
 mod archive;
 mod block;
 mod chain;
 mod engine;
+mod epoch;
 mod message;
 mod node;
 mod pace;
@@ -35,6 +49,7 @@ mod pool;
 mod shelf;
 
 pub use block::{BLOCK_BYTES_MAX, Block, ENTRY_BYTES_MAX, Final, Place, Unproven, Verifier, View, leader};
+pub use epoch::ConsensusEpoch;
 pub use message::{Channel, LIMITS, Message, Pulse};
 
 use bulkhead_host::{DiskError, Host, Inbox, Mesh, Task};
@@ -85,6 +100,8 @@ pub struct Status {
     pub tip: View,
     /// The view in which the next block is expected. See [`leader`].
     pub view: View,
+    pub epoch: ConsensusEpoch,
+    /// Whether we vote in that epoch.
     pub voting: bool,
     pub pending_entries: usize,
     /// A peer has shown a vote of ours that our disk does not have.
@@ -133,9 +150,10 @@ impl Log {
         self.commands.send(Command::Submit(entry)).ok();
     }
 
-    /// Starts to vote. See the crate's documentation for when that is safe.
-    pub fn vote(&self) {
-        self.commands.send(Command::Vote).ok();
+    /// Votes in this epoch, unless it has ended, and in no other. See the crate's documentation for when
+    /// that is safe.
+    pub fn vote(&self, epoch: ConsensusEpoch) {
+        self.commands.send(Command::Vote(epoch)).ok();
     }
 
     /// The next final blocks, which may not be on our own disk yet. Cancelling this loses nothing. After

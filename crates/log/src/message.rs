@@ -1,6 +1,6 @@
 //! What the operators' logs say to each other. Any message may be lost, repeated or reordered.
 
-use crate::{BLOCK_BYTES_MAX, Block, Final, Place, View};
+use crate::{BLOCK_BYTES_MAX, Block, ConsensusEpoch, Final, Place, View};
 use bulkhead_host::{Limits, LinkKind};
 use bulkhead_primitives::Time;
 use bytes::Bytes;
@@ -12,8 +12,9 @@ pub const LIMITS: Limits =
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
-    /// Simplex's own traffic, in its own encoding.
-    Engine(Channel, Bytes),
+    /// Simplex's own traffic, in its own encoding. Simplex takes a frame of another epoch for cheating, so
+    /// each says which it is of.
+    Engine(ConsensusEpoch, Channel, Bytes),
     /// Please order this. It was not final up to my `tip`, so if you have seen it since, forget it.
     Entry {
         tip: View,
@@ -21,7 +22,11 @@ pub enum Message {
     },
     /// A leader's proposal, or the answer to `Want`.
     Block(Block),
-    Want(Place),
+    /// Please send this block, which is not far above my `tip`.
+    Want {
+        place: Place,
+        tip: View,
+    },
     /// What became final after this view?
     Since(View),
     Finals(Vec<Final>),
@@ -42,7 +47,7 @@ impl Message {
             Self::Engine(..) => ("engine", 2048),
             Self::Entry { .. } => ("entries", 4096),
             Self::Block(_) | Self::Finals(_) => ("blocks", 512),
-            Self::Want(_) | Self::Since(_) => ("questions", 16),
+            Self::Want { .. } | Self::Since(_) => ("questions", 16),
             Self::Pulse(_) | Self::Echo(_) => ("pulses", 256),
         }
     }

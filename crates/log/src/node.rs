@@ -5,12 +5,14 @@
 //! archive's follows delivery.
 
 mod gossip;
+mod voting;
 
 use crate::{
-    Block, Config, Error, Final, Message, Place, Status, View,
+    Block, Config, ConsensusEpoch, Error, Final, Message, Place, Status, View,
     archive::{Archive, Job},
     chain::{Chain, Step},
-    engine::{Call, Engine, Memory, Rules, Store, Turn},
+    engine::{Call, Engine, Memory, Store, Turn},
+    epoch::Current,
     leader,
     message::RATION_PERIOD,
     pace::{Outlook, Pace},
@@ -18,7 +20,7 @@ use crate::{
     pool::Pool,
     shelf::{Keep, Shelf},
 };
-use bulkhead_host::{Host, Inbox, Mesh, Ration, Task};
+use bulkhead_host::{DiskError, Host, Inbox, Mesh, Ration, Task};
 use bulkhead_primitives::{Digest, OperatorId, Time, codec};
 use bytes::Bytes;
 use std::{
@@ -36,14 +38,14 @@ const TRAIL_MAX: usize = 64;
 
 pub(crate) enum Command {
     Submit(Bytes),
-    Vote,
+    Vote(ConsensusEpoch),
     Read(View, oneshot::Sender<Vec<Final>>),
 }
 
 pub(crate) struct Node {
     host: Host,
     config: Config,
-    rules: Rules,
+    epoch: Current,
     mesh: Mesh,
     chain: Chain,
     pool: Pool,
@@ -51,11 +53,13 @@ pub(crate) struct Node {
     ration: Ration<(OperatorId, &'static str)>,
     pace: Pace,
     disk: Disk,
-    /// Until the engine takes it.
+    /// The store that we found on starting, until an engine takes it or its epoch ends.
     store: Option<Store>,
+    /// The last epoch's engine, which may still be writing to its store.
+    stopping: Option<Task<Result<(), DiskError>>>,
     memory: Memory,
     forgot_votes: bool,
-    /// We vote as soon as the archive has synced this view.
+    /// We vote in this epoch as soon as the archive has synced this view.
     vote_from: Option<View>,
     engine: Option<Engine>,
     /// The certificate that let the engine into its view.
@@ -104,11 +108,15 @@ impl Node {
         deliveries: mpsc::Sender<Final>,
         mut replay: impl FnMut(&Final),
     ) -> Result<Self, Error> {
-        let (committee, rules) = (config.roster.committee(), Rules::new(&config.roster));
+        let committee = config.roster.committee();
+        let mut epoch = Current::first(&config.roster);
         let (mut chain, mut pool) =
             (Chain::new(Place::genesis(&config.roster)), Pool::new(committee, config.me));
         let archive = Archive::open(host, |stored| {
             chain.restore(stored)?;
+            if epoch.follow(stored) {
+                chain.begin_epoch();
+            }
             pool.settle(stored);
             replay(stored);
             Ok(())
@@ -117,15 +125,21 @@ impl Node {
         let tip = chain.tip().view;
         let (shelf, candidates) = Shelf::open(host, tip).await?;
         candidates.into_iter().for_each(|block| chain.add_candidate(block.place(), block));
-        let store = Store::open(host).await?;
+        let store = Store::open(host, epoch.rules.epoch()).await?;
         Ok(Self {
             host: host.clone(),
-            memory: Memory::read(&store, &rules, tip).await?,
+            memory: Memory::read(&store, &epoch.rules, tip).await?,
             store: Some(store),
+            stopping: None,
             disk: Disk::start(host, &config, archive, shelf, tip),
             peers: Peers::new(committee, config.me, config.timing),
             pace: Pace::new(committee, config.timing, tip + 1),
-            status: watch::Sender::new(Status { tip, view: tip + 1, ..Status::default() }),
+            status: watch::Sender::new(Status {
+                tip,
+                view: tip + 1,
+                epoch: epoch.rules.epoch(),
+                ..Status::default()
+            }),
             ration: Ration::new(RATION_PERIOD),
             forgot_votes: false,
             vote_from: None,
@@ -137,7 +151,7 @@ impl Node {
             questions: BTreeMap::new(),
             gap: None,
             config,
-            rules,
+            epoch,
             mesh,
             chain,
             pool,
@@ -170,7 +184,7 @@ impl Node {
                 () = self.host.sleep_until(alarm) => {}
             }
             self.deliver().await?;
-            self.start_voting_if_due();
+            self.start_voting_if_due().await?;
             alarm = self.propose_if_due().min(self.tick_if_due());
             self.publish();
         }
@@ -186,35 +200,13 @@ impl Node {
                     tracing::warn!(bytes = entry.len(), "an entry is over the log's limits, and was dropped");
                 }
             }
-            Command::Vote if self.engine.is_none() => self.vote_from = Some(tip),
-            Command::Vote => {}
+            Command::Vote(epoch) => self.allow_voting(epoch),
             Command::Read(after, answer) => {
                 let (archive, answer) = (self.disk.archive.clone(), |finals| drop(answer.send(finals)));
                 self.host
                     .spawn(async move { archive.send(Job::Read(after, Box::new(answer))).await.ok() })
                     .detach();
             }
-        }
-    }
-
-    /// The fence must be on our disk first, or after one more crash we might vote below it.
-    fn start_voting_if_due(&mut self) {
-        if self.vote_from.take_if(|view| *view <= *self.disk.archived.borrow()).is_some()
-            && let Some(store) = self.store.take()
-        {
-            let (tip, certificate) = (self.chain.tip(), self.chain.certificate());
-            tracing::info!(above = tip.view, "voting in the log");
-            self.engine = Some(Engine::start(
-                &self.host,
-                store,
-                &self.rules,
-                &self.config.key,
-                &self.mesh,
-                tip,
-                certificate,
-            ));
-            self.pace = Pace::new(self.config.roster.committee(), self.config.timing, tip.view + 1);
-            self.pulse();
         }
     }
 
@@ -246,13 +238,15 @@ impl Node {
             // About a view that is already decided, the engine will soon stop caring.
             if place.view > self.chain.tip().view {
                 self.questions.entry(place).or_default().push(question);
-                self.broadcast(&Message::Want(place));
+                self.want(place);
             }
             return;
         };
         let done = match question {
             Question::Certify { answer } => Some(answer),
             Question::Verify { parent, answer } => {
+                // A child of an epoch's last block is as good as any. That block may be notarized in a view
+                // that was given up, and can then become final only through a child.
                 answer.send(block.parent == parent).ok();
                 None
             }
@@ -269,11 +263,11 @@ impl Node {
 
     async fn deliver(&mut self) -> Result<(), Error> {
         loop {
-            let delivered = match self.chain.advance()? {
+            let delivered = match self.chain.advance(&self.epoch.succession)? {
                 Step::Final(delivered) => delivered,
                 Step::Missing(place) => {
                     if self.gap.replace(place) != Some(place) {
-                        self.broadcast(&Message::Want(place));
+                        self.want(place);
                     }
                     return Ok(());
                 }
@@ -288,6 +282,9 @@ impl Node {
             self.trail.retain(|(view, _)| *view > delivered.view() + 1);
             self.questions.retain(|place, _| place.view > delivered.view());
             self.tell_followers(&delivered);
+            if self.epoch.follow(&delivered) {
+                self.begin_epoch();
+            }
             self.disk.archive.send(Job::Append(delivered)).await.ok();
         }
     }
@@ -353,11 +350,16 @@ impl Node {
         self.status.send_replace(Status {
             tip,
             view: self.pace.view().max(tip + 1),
+            epoch: self.epoch.rules.epoch(),
             voting: self.engine.is_some(),
             pending_entries: self.pool.len(),
             forgot_votes: self.forgot_votes,
             peers: self.peers.status(self.host.now()),
         });
+    }
+
+    fn want(&self, place: Place) {
+        self.broadcast(&Message::Want { place, tip: self.chain.tip().view });
     }
 
     fn broadcast(&self, message: &Message) {

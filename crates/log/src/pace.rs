@@ -63,6 +63,11 @@ impl Pace {
         }
     }
 
+    /// A new engine starts in this view. Only what we know of our disk carries over.
+    pub fn restart(&mut self, view: View) {
+        *self = Self { flush: self.flush, ..Self::new(self.committee, self.timing, view) };
+    }
+
     pub fn view(&self) -> View {
         self.view
     }

@@ -2,7 +2,7 @@
 //!
 //! All of this is hearsay and guesswork. It steers timeouts and nothing else.
 
-use crate::{PeerStatus, Timing, View};
+use crate::{Channel, ConsensusEpoch, PeerStatus, Timing, View};
 use bulkhead_primitives::{Committee, OperatorId, Time};
 use bytes::Bytes;
 use std::{
@@ -11,6 +11,8 @@ use std::{
 };
 
 const SAMPLES: usize = 4;
+/// Several views' worth of one peer's votes and certificates.
+const EARLY_FRAMES_MAX: usize = 32;
 /// How long we ignore a peer that sent a forgery, so that checking its next one is a rare expense.
 const SHUNNED_FOR: Duration = Duration::from_secs(10);
 
@@ -25,6 +27,8 @@ pub(crate) struct Peer {
     pub tip: Option<View>,
     pub voting: bool,
     pub last_vote: Option<Bytes>,
+    /// Its latest frames for an engine that we have not started.
+    pub early_frames: VecDeque<(ConsensusEpoch, Channel, Bytes)>,
     /// The latest first. Empty while there is no connection.
     round_trips: VecDeque<Duration>,
     pulsed: Time,
@@ -33,6 +37,13 @@ pub(crate) struct Peer {
 }
 
 impl Peer {
+    pub fn keep_early(&mut self, epoch: ConsensusEpoch, channel: Channel, frame: Bytes) {
+        if self.early_frames.len() == EARLY_FRAMES_MAX {
+            self.early_frames.pop_front();
+        }
+        self.early_frames.push_back((epoch, channel, frame));
+    }
+
     pub fn pulsed(&mut self, now: Time) {
         self.pulsed = now;
         self.silent_since.get_or_insert(now);

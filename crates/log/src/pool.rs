@@ -152,7 +152,11 @@ mod tests {
 
     fn settled_at(view: View, entries: Vec<Bytes>) -> Final {
         let parent = Place { view: 0, digest: Digest::ZERO };
-        Final { blocks: vec![Block { view, parent, entries }], certificate: Bytes::new() }
+        Final {
+            blocks: vec![Block { view, parent, entries }],
+            descendants: Vec::new(),
+            certificate: Bytes::new(),
+        }
     }
 
     #[test]

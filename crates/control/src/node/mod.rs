@@ -75,20 +75,17 @@ impl Node {
             key: seat.key.clone(),
             timing,
         };
-        let mut replayed = 0;
+        let mut rejoin = Rejoin::new(&seat.host, founded.first_life, &ledger);
         let replay = |stored: &Final| {
-            replayed = stored.view();
             for entry in entries(stored) {
                 ledger.apply(&entry).ok();
             }
+            rejoin.applied(stored.view(), &ledger);
             series.values().for_each(|series| series.trim(&mut ledger));
         };
         let log = Log::open(&seat.host, config, log_links, replay).await?;
-        if founded.first_life {
-            log.vote();
-        }
         let mut node = Self {
-            rejoin: Rejoin::new(&seat.host, founded.first_life, replayed),
+            rejoin,
             epochs: Epochs::new(seat.host.now()),
             motions: Motions::default(),
             workers: Workers::new(&seat, &vault.contents.layout),
@@ -104,6 +101,7 @@ impl Node {
             ledger,
             series,
         };
+        node.vote_if_entitled();
         node.open_series();
         founded.workers.into_values().for_each(|link| node.welcome(link));
         Ok(node)
@@ -127,7 +125,6 @@ impl Node {
     }
 
     async fn apply(&mut self, delivered: &Final) -> Result<(), Error> {
-        self.rejoin.applied(delivered.view());
         for entry in entries(delivered) {
             if let Err(rejection) = self.ledger.apply(&entry) {
                 tracing::debug!(view = delivered.view(), %rejection, "an entry has no effect");
@@ -140,6 +137,9 @@ impl Node {
                 Entry::Epoch(new) => self.epoch_began(new.statement.epoch),
                 _ => {}
             }
+        }
+        if self.rejoin.applied(delivered.view(), &self.ledger) {
+            self.vote_if_entitled();
         }
         self.press_motions();
         self.place_new_shards().await?;

@@ -1,7 +1,9 @@
 //! Coming back after a restart, when nothing says whether the disk is current.
 //!
-//! The node follows the log without voting, and announces a new life under a fresh nonce. Once the log has
-//! that, it votes. Once it also has every result that a quorum has, it feeds its workers.
+//! The node follows the log without voting, and announces a new life under a fresh nonce. That ends the
+//! log's consensus epoch. The node votes in each epoch in which the ledger names its nonce, and so never beside
+//! the process that it replaces, dead or not. Once it also has every result that a quorum has, it feeds its
+//! workers.
 //!
 //! The log may be unable to move without it: after a power cut, or with t operators dead. So when it has
 //! caught up with a quorum and waited out the grace period, it votes on the strength of its own disk, unless
@@ -12,48 +14,65 @@
 use super::{Node, workers::posts};
 use crate::Error;
 use bulkhead_host::Host;
-use bulkhead_log::View;
+use bulkhead_log::{ConsensusEpoch, View};
 use bulkhead_primitives::{Signed, Time};
 use bulkhead_protocol::{
     admin::Phase,
     incarnation::{Incarnation, Life, Scope},
-    ledger::Entry,
+    ledger::{Entry, Ledger, Process},
 };
 use rand::RngExt;
 
 pub(super) struct Rejoin {
-    nonce: [u8; 16],
+    process: Process,
     /// The last block that the ledger has taken.
     applied: View,
+    /// The consensus epoch that the ledger is in, and each control node's life in it.
+    epoch: ConsensusEpoch,
+    lives: Vec<Life>,
     announced: Option<Life>,
     /// Since when we have been level with a quorum.
     level_since: Option<Time>,
     /// How many deployments there were when the log recorded this life; `None` until it has.
-    fence: Option<usize>,
+    deployments_before: Option<usize>,
+    /// We have waited out the grace period, and vote on the strength of our own disk.
+    has_grace: bool,
+    /// We have been entitled to vote.
     voting: bool,
     /// We vote, and have been level with a quorum's results.
     caught_up: bool,
 }
 
 impl Rejoin {
-    pub fn new(host: &Host, first_life: bool, applied: View) -> Self {
+    pub fn new(host: &Host, first_life: bool, genesis: &Ledger) -> Self {
         Self {
-            nonce: host.rng().random(),
-            applied,
+            process: if first_life { Process::Founder } else { Process::Successor(host.rng().random()) },
+            applied: 0,
+            epoch: ConsensusEpoch::FIRST,
+            lives: genesis.control_lives(),
             announced: None,
             level_since: None,
-            fence: first_life.then_some(0),
-            voting: first_life,
+            deployments_before: first_life.then_some(0),
+            has_grace: false,
+            voting: false,
             caught_up: first_life,
         }
     }
 
-    pub fn applied(&mut self, view: View) {
+    /// The ledger has taken the blocks up to this one. Returns whether that began a consensus epoch.
+    pub fn applied(&mut self, view: View, ledger: &Ledger) -> bool {
         self.applied = view;
+        let lives = ledger.control_lives();
+        if lives == self.lives {
+            return false;
+        }
+        self.lives = lives;
+        self.epoch = ConsensusEpoch { follows: view };
+        true
     }
 
     pub fn is_recorded(&self) -> bool {
-        self.fence.is_some()
+        self.deployments_before.is_some()
     }
 
     pub fn is_caught_up(&self) -> bool {
@@ -62,7 +81,7 @@ impl Rejoin {
 
     /// Whether a deployment came after this life began, so that no earlier one can have served it.
     pub fn predates(&self, deployment: usize) -> bool {
-        self.fence.is_some_and(|earlier| deployment >= earlier)
+        self.deployments_before.is_some_and(|earlier| deployment >= earlier)
     }
 }
 
@@ -84,14 +103,33 @@ impl Node {
         if self.rejoin.is_recorded() {
             return Err(Error::Replaced);
         }
-        if nonce != self.rejoin.nonce {
-            return if life > self.vault.contents.life { self.distrust_disk().await } else { Ok(()) };
+        if self.rejoin.process != Process::Successor(nonce) {
+            // This also ends our grace, so that we do not vote beside a process that has replaced us.
+            if self.vault.contents.has_missed(life, nonce) {
+                self.distrust_disk().await?;
+            }
+            return Ok(());
         }
         tracing::info!(path = "control-rejoined", life, "the log has recorded this life");
-        self.rejoin.fence = Some(self.ledger.deployments().len());
-        self.rejoin.voting = true;
-        self.log.vote();
+        self.rejoin.deployments_before = Some(self.ledger.deployments().len());
         Ok(())
+    }
+
+    /// The log never starts an epoch's engine by itself, so this is asked once for each.
+    pub(super) fn vote_if_entitled(&mut self) {
+        let is_named = self.ledger.names(self.seat.me, self.rejoin.process);
+        // Grace outlasts an epoch, since the one after may be as short of voters, but not proof of an old disk.
+        let trusts_disk = self.rejoin.has_grace && !self.vault.contents.rebuilding;
+        if is_named || trusts_disk {
+            self.rejoin.voting = true;
+            self.log.vote(self.rejoin.epoch);
+        }
+    }
+
+    /// The log starts an engine only once its epoch's genesis is on the disk.
+    fn is_epoch_on_disk(&self) -> bool {
+        let log = self.log.status();
+        log.voting && log.epoch == self.rejoin.epoch
     }
 
     async fn distrust_disk(&mut self) -> Result<(), Error> {
@@ -104,9 +142,8 @@ impl Node {
 
     pub(super) async fn keep_rejoining(&mut self) -> Result<(), Error> {
         if !self.rejoin.is_recorded() {
-            self.seek_fence().await?;
-        } else if self.vault.contents.rebuilding && self.log.status().voting {
-            // The log starts to vote only once the fence is on the disk.
+            self.announce().await?;
+        } else if self.vault.contents.rebuilding && self.is_epoch_on_disk() {
             self.vault.contents.rebuilding = false;
             self.vault.contents.served.extend(self.ledger.deployments().iter().flat_map(posts));
             self.vault.save().await?;
@@ -119,7 +156,8 @@ impl Node {
         Ok(())
     }
 
-    async fn seek_fence(&mut self) -> Result<(), Error> {
+    async fn announce(&mut self) -> Result<(), Error> {
+        let Process::Successor(nonce) = self.rejoin.process else { return Ok(()) };
         let (status, now) = (self.log.status(), self.seat.host.now());
         if status.forgot_votes {
             self.distrust_disk().await?;
@@ -131,9 +169,9 @@ impl Node {
         }
         let life = self.ledger.life(Scope::Control, self.seat.me) + 1;
         if self.rejoin.announced.replace(life) != Some(life) {
-            self.vault.contents.life = self.vault.contents.life.max(life);
+            self.vault.contents.note_announcement(life, nonce);
             self.vault.save().await?;
-            let incarnation = Incarnation { scope: Scope::Control, life, nonce: self.rejoin.nonce };
+            let incarnation = Incarnation { scope: Scope::Control, life, nonce };
             self.submit(&Entry::Incarnation(self.sign(incarnation)));
         }
         let waited = now.since(*self.rejoin.level_since.get_or_insert(now));
@@ -143,8 +181,8 @@ impl Node {
                 path = "control-grace",
                 "the log cannot move without us, so we trust our own disk"
             );
-            self.rejoin.voting = true;
-            self.log.vote();
+            self.rejoin.has_grace = true;
+            self.vote_if_entitled();
         }
         Ok(())
     }

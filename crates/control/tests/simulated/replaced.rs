@@ -32,7 +32,9 @@ enum Act {
     Founding,
     Replacing,
     /// The old node is shown no block up to this view, so that it never learns of its successor.
-    Cheating { hidden: View },
+    Cheating {
+        hidden: View,
+    },
 }
 
 impl Act {

@@ -15,7 +15,7 @@ impl Meddler for MuteLeader {
     fn outgoing(&mut self, insider: &mut Insider, line: &Line, message: Message) -> Vec<Message> {
         match message {
             Message::Log(Log::Block(_)) => insider.confess("kept its block to itself"),
-            Message::Log(Log::Engine(Channel::Votes, _)) if self.heard_by.insert(line.peer.clone()) => {
+            Message::Log(Log::Engine(_, Channel::Votes, _)) if self.heard_by.insert(line.peer.clone()) => {
                 return vec![message];
             }
             Message::Log(Log::Engine(..) | Log::Finals(_)) => {}

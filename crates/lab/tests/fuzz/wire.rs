@@ -58,8 +58,8 @@ fn garble(insider: &mut Insider, message: &Message) -> Option<Message> {
             let entry = codec::encode(&garbled::<Entry>(&codec::decode(entry).ok()?, random)?);
             Message::Log(Log::Entry { tip: *tip, entry })
         }
-        Message::Log(Log::Engine(channel, bytes)) => {
-            Message::Log(Log::Engine(*channel, damaged(bytes, random)))
+        Message::Log(Log::Engine(epoch, channel, bytes)) => {
+            Message::Log(Log::Engine(*epoch, *channel, damaged(bytes, random)))
         }
         Message::Log(log) => Message::Log(garbled(log, random)?),
         Message::Control(control) => Message::Control(garbled(control, random)?),

@@ -104,15 +104,11 @@ impl Caller {
     }
 
     fn passed(&self, certificate: Certificate) -> Feedback {
-        let view = certificate.view().get() + 1;
+        let view = self.rules.view(certificate.view()) + 1;
         self.view.fetch_max(view, SeqCst);
         self.gate.pass(Output::Call(Call::Entered { view, certificate: certificate.encode() }));
         Feedback::Ok
     }
-}
-
-fn place(view: commonware_consensus::types::View, payload: Payload) -> Place {
-    Place { view: view.get(), digest: Digest(payload.0) }
 }
 
 impl Automaton for Caller {
@@ -120,7 +116,8 @@ impl Automaton for Caller {
     type Digest = Payload;
 
     fn propose(&mut self, context: Self::Context) -> impl Future<Output = oneshot::Receiver<Payload>> + Send {
-        let (view, parent) = (context.view().get(), place(context.parent.0, context.parent.1));
+        let view = self.rules.view(context.view());
+        let parent = self.rules.place(context.parent.0, context.parent.1);
         self.ask(|answer| Call::Propose(Turn { view, parent, answer }))
     }
 
@@ -129,8 +126,9 @@ impl Automaton for Caller {
         context: Self::Context,
         payload: Payload,
     ) -> impl Future<Output = oneshot::Receiver<bool>> + Send {
-        let parent = place(context.parent.0, context.parent.1);
-        self.ask(|answer| Call::Verify { place: place(context.view(), payload), parent, answer })
+        let place = self.rules.place(context.view(), payload);
+        let parent = self.rules.place(context.parent.0, context.parent.1);
+        self.ask(|answer| Call::Verify { place, parent, answer })
     }
 }
 
@@ -140,7 +138,7 @@ impl CertifiableAutomaton for Caller {
         round: Round,
         payload: Payload,
     ) -> impl Future<Output = oneshot::Receiver<bool>> + Send {
-        self.ask(|answer| Call::Certify { place: place(round.view(), payload), answer })
+        self.ask(|answer| Call::Certify { place: self.rules.place(round.view(), payload), answer })
     }
 }
 
@@ -163,11 +161,11 @@ impl Reporter for Caller {
             Activity::Certification(notarization) => self.passed(Certificate::Notarization(notarization)),
             Activity::Nullification(nullification) => self.passed(Certificate::Nullification(nullification)),
             Activity::Finalization(finalization) => {
-                self.gate.pass(Output::Call(Call::Finalized(Proof::of(&finalization))));
+                self.gate.pass(Output::Call(Call::Finalized(Proof::of(&finalization, &self.rules))));
                 self.passed(Certificate::Finalization(finalization))
             }
             Activity::Nullify(vote) => {
-                self.call(Call::Quit { view: vote.view().get(), voter: vote.signer().get() })
+                self.call(Call::Quit { view: self.rules.view(vote.view()), voter: vote.signer().get() })
             }
             // A double vote is not guilt: a lost disk could explain it.
             _ => Feedback::Ok,

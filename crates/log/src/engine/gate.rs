@@ -34,7 +34,7 @@ pub(super) struct Gate {
 }
 
 impl Gate {
-    /// Also gives the work of keeping it.
+    /// Also gives the work of keeping it, which ends once nobody takes `calls` and the queue is empty.
     pub fn new(
         host: Host,
         mut store: Store,
@@ -45,7 +45,12 @@ impl Gate {
         let has_voted = Arc::new(AtomicBool::new(false));
         let gate = Self { has_voted: has_voted.clone(), queue };
         let keep = async move {
-            while let Some(output) = outputs.recv().await {
+            loop {
+                let output = tokio::select! {
+                    biased;
+                    Some(output) = outputs.recv() => output,
+                    () = calls.closed() => return Ok(()),
+                };
                 if has_voted.swap(false, SeqCst) {
                     let start = host.now();
                     store.flush().await?;
@@ -61,7 +66,6 @@ impl Gate {
                     store.compact().await?;
                 }
             }
-            Ok(())
         };
         (gate, keep)
     }

@@ -10,6 +10,7 @@ mod wire;
 pub(crate) use calls::{Call, Turn};
 pub(crate) use rules::{Proof, Rules, Vote};
 pub(crate) use store::Store;
+pub(crate) use wire::FRAME_BYTES_MAX;
 
 use crate::{Channel, Error, Place, View};
 use bulkhead_host::{DiskError, Host, Mesh, Task, commonware::Context};
@@ -26,7 +27,7 @@ use commonware_consensus::{
         scheme::ed25519::Scheme,
         types::Artifact,
     },
-    types::{Epoch, ViewDelta},
+    types::ViewDelta,
 };
 use commonware_cryptography::{blake3, certificate::Verifier as _};
 use commonware_parallel::Sequential;
@@ -62,12 +63,14 @@ pub(crate) struct Engine {
     view: Arc<AtomicU64>,
     inlets: [wire::Inlet; 3],
     calls: mpsc::UnboundedReceiver<Call>,
-    handle: Handle<()>,
+    actors: Actors,
     gate: Task<Result<(), DiskError>>,
 }
 
+struct Actors(Handle<()>);
+
 impl Engine {
-    /// Starts to vote above `tip`, which has this certificate unless it is the genesis.
+    /// Starts to vote above `tip`, which has this certificate unless it is the epoch's genesis.
     pub fn start(
         host: &Host,
         store: Store,
@@ -94,7 +97,7 @@ impl Engine {
             strategy: Sequential,
             partition: PARTITION.into(),
             mailbox_size: NZUsize!(256),
-            epoch: Epoch::zero(),
+            epoch: rules.engine_epoch(),
             floor: floor.map_or(Floor::Genesis(blake3::Digest(tip.digest.0)), Floor::Finalized),
             replay_buffer: BUFFER_BYTES,
             write_buffer: BUFFER_BYTES,
@@ -120,7 +123,7 @@ impl Engine {
             view,
             inlets: [votes.0, certificates.0, resolver.0],
             calls,
-            handle,
+            actors: Actors(handle),
             gate: host.spawn(keeping),
         }
     }
@@ -154,18 +157,23 @@ impl Engine {
             biased;
             Some(call) = self.calls.recv() => Ok(call),
             outcome = &mut self.gate => Err(outcome.map_or_else(Error::from, |()| Error::Stopped)),
-            _ = &mut self.handle => Err(Error::Stopped),
+            _ = &mut self.actors.0 => Err(Error::Stopped),
         }
     }
-}
 
-impl Drop for Engine {
-    fn drop(&mut self) {
-        self.handle.abort();
+    /// Stops voting. What was signed already still goes out, and the task ends once the store is closed.
+    pub fn stop(self) -> Task<Result<(), DiskError>> {
+        self.gate
     }
 }
 
-/// The votes that our disk knows we cast.
+impl Drop for Actors {
+    fn drop(&mut self) {
+        self.0.abort();
+    }
+}
+
+/// The votes that our disk knows we cast in one consensus epoch.
 pub(crate) struct Memory {
     /// Votes up to this view are of no more consequence, and may have been pruned.
     settled: View,
@@ -173,6 +181,10 @@ pub(crate) struct Memory {
 }
 
 impl Memory {
+    pub fn empty(settled: View) -> Self {
+        Self { settled, votes: BTreeSet::new() }
+    }
+
     /// Reads the engine's journal. The engine must not be running.
     pub async fn read(store: &Store, rules: &Rules, archived: View) -> Result<Self, Error> {
         let damaged = |error: commonware_storage::journal::Error| Error::Damaged(error.to_string());
@@ -188,10 +200,10 @@ impl Memory {
             journal::Journal::<_, Artifact<Scheme, Payload>>::init(runtime, config).await.map_err(damaged)?;
         let mut replay =
             journal.replay(0, 0, BUFFER_BYTES, ReadOptions::DONT_CACHE).await.map_err(damaged)?;
-        let mut memory = Self { settled: archived, votes: BTreeSet::new() };
+        let mut memory = Self::empty(archived);
         while let Some(item) = replay.next().await {
             let (.., artifact) = item.map_err(damaged)?;
-            let view = artifact.view().get();
+            let view = rules.view(artifact.view());
             match artifact {
                 Artifact::Notarize(_) => memory.votes.extend([Vote::Notarize(view)]),
                 Artifact::Nullify(_) => memory.votes.extend([Vote::Nullify(view)]),

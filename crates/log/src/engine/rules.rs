@@ -1,17 +1,17 @@
 //! The committee as Simplex sees it: who signs, who leads, and what its signatures prove.
 
-use crate::{Place, View, leader};
+use crate::{ConsensusEpoch, Place, View, leader};
 use bulkhead_primitives::{Committee, Digest, OperatorId, Roster, SecretKey};
 use bytes::Bytes;
 use commonware_codec::{Copying, Decode, DecodeExt, Encode};
 use commonware_consensus::{
-    Viewable,
+    Epochable, Viewable,
     simplex::{
         elector::{self, Scheduled, Terms},
         scheme::ed25519::Scheme,
         types::{self, Attributable},
     },
-    types::Round,
+    types::{Epoch, Round, View as EngineView},
 };
 use commonware_cryptography::{blake3, certificate::Verifier as _, ed25519};
 use commonware_parallel::Sequential;
@@ -23,8 +23,12 @@ pub(super) type Payload = blake3::Digest;
 pub(super) type Finalization = types::Finalization<Scheme, Payload>;
 pub(super) type Certificate = types::Certificate<Scheme, Payload>;
 
+/// The rules of one consensus epoch.
 #[derive(Clone)]
-pub(crate) struct Rules(Arc<Members>);
+pub(crate) struct Rules {
+    members: Arc<Members>,
+    epoch: ConsensusEpoch,
+}
 
 struct Members {
     committee: Committee,
@@ -43,11 +47,9 @@ pub(crate) struct Proof {
 }
 
 impl Proof {
-    pub(super) fn of(finalization: &Finalization) -> Self {
-        let place =
-            Place { view: finalization.view().get(), digest: Digest(finalization.proposal.payload.0) };
+    pub(super) fn of(finalization: &Finalization, rules: &Rules) -> Self {
         Self {
-            place,
+            place: rules.place(finalization.view(), finalization.proposal.payload),
             certificate: finalization.encode(),
             signers: finalization.certificate.signers.iter().collect(),
         }
@@ -82,40 +84,72 @@ impl Rules {
         let participants = Set::from_iter_dedup(keys.iter().cloned());
         let namespace = Digest::of("log votes", roster.genesis());
         let verifier = Scheme::verifier(&namespace.0, participants.clone());
-        Self(Arc::new(Members { committee: roster.committee(), namespace, keys, participants, verifier }))
+        let members = Members { committee: roster.committee(), namespace, keys, participants, verifier };
+        Self { members: Arc::new(members), epoch: ConsensusEpoch::FIRST }
+    }
+
+    pub fn in_epoch(&self, epoch: ConsensusEpoch) -> Self {
+        Self { members: self.members.clone(), epoch }
+    }
+
+    pub fn epoch(&self) -> ConsensusEpoch {
+        self.epoch
+    }
+
+    /// Every vote signs this number, so that no vote counts in two epochs.
+    pub(super) fn engine_epoch(&self) -> Epoch {
+        Epoch::new(self.epoch.follows)
+    }
+
+    /// Simplex counts each epoch's views from 1. Ours count on.
+    pub(super) fn view(&self, view: EngineView) -> View {
+        self.epoch.follows.saturating_add(view.get())
+    }
+
+    pub(super) fn place(&self, view: EngineView, payload: Payload) -> Place {
+        Place { view: self.view(view), digest: Digest(payload.0) }
     }
 
     pub(super) fn signer(&self, key: &SecretKey) -> Scheme {
         let key = ed25519::PrivateKey::decode(Copying(key.expose_seed())).expect("any 32 bytes are a key");
-        Scheme::signer(&self.0.namespace.0, self.0.participants.clone(), key)
+        Scheme::signer(&self.members.namespace.0, self.members.participants.clone(), key)
             .expect("our key is on the roster")
     }
 
     pub(super) fn verifier(&self) -> &Scheme {
-        &self.0.verifier
+        &self.members.verifier
     }
 
     pub(super) fn keys(&self) -> &[ed25519::PublicKey] {
-        &self.0.keys
+        &self.members.keys
     }
 
     pub(super) fn operator(&self, key: &ed25519::PublicKey) -> Option<OperatorId> {
-        self.0.committee.operators().find(|operator| self.0.keys[operator.index()] == *key)
+        self.members.committee.operators().find(|operator| self.members.keys[operator.index()] == *key)
     }
 
     fn participant(&self, operator: OperatorId) -> Participant {
-        let key = &self.0.keys[operator.index()];
-        Participant::from_usize(self.0.keys.iter().filter(|other| *other < key).count())
+        let key = &self.members.keys[operator.index()];
+        Participant::from_usize(self.members.keys.iter().filter(|other| *other < key).count())
     }
 
     pub(super) fn decode(&self, certificate: &Bytes) -> Option<Finalization> {
-        Finalization::decode_cfg(certificate.clone(), &self.0.verifier.certificate_codec_config()).ok()
+        Finalization::decode_cfg(certificate.clone(), &self.members.verifier.certificate_codec_config()).ok()
+    }
+
+    /// An honest peer may send such a one, if it is in another epoch than we are.
+    pub fn is_of_another_epoch(&self, certificate: &Bytes) -> bool {
+        self.decode(certificate).is_some_and(|finalization| finalization.epoch() != self.engine_epoch())
     }
 
     pub fn check(&self, certificate: &Bytes) -> Option<Proof> {
         let finalization = self.decode(certificate)?;
-        let holds = finalization.verify(&mut coefficients(certificate), &self.0.verifier, &Sequential);
-        holds.then(|| Proof::of(&finalization))
+        // Replaced processes may go on signing in an epoch that has ended.
+        if finalization.epoch() != self.engine_epoch() {
+            return None;
+        }
+        let holds = finalization.verify(&mut coefficients(certificate), &self.members.verifier, &Sequential);
+        holds.then(|| Proof::of(&finalization, self))
     }
 
     /// The vote that `voter` cast, if it is one of those that make up this proof.
@@ -123,11 +157,14 @@ impl Rules {
         proof.signers.contains(&self.participant(voter)).then_some(Vote::Finalize(proof.place.view))
     }
 
-    /// The vote that `voter` cast, if these bytes are one.
+    /// The vote that `voter` cast, if these bytes are one of this epoch.
     pub fn check_vote(&self, bytes: &Bytes, voter: OperatorId) -> Option<Vote> {
-        let (random, scheme) = (&mut coefficients(bytes), &self.0.verifier);
+        let (random, scheme) = (&mut coefficients(bytes), &self.members.verifier);
         let vote = types::Vote::<Scheme, Payload>::decode(bytes.clone()).ok()?;
-        let view = vote.view().get();
+        if vote.epoch() != self.engine_epoch() {
+            return None;
+        }
+        let view = self.view(vote.view());
         let (signer, holds, vote) = match vote {
             types::Vote::Notarize(vote) => {
                 (vote.signer(), vote.verify(random, scheme, &Sequential), Vote::Notarize(view))
@@ -154,12 +191,12 @@ impl elector::Config<Scheme> for Rules {
 impl elector::Elector<Scheme> for Rules {
     type Mode = Scheduled;
 
-    /// A new leader for each view, and no voting ahead: the fence counts on both.
+    /// A new leader for each view, and no voting ahead.
     fn terms(&self) -> Terms {
         Terms::rotating()
     }
 
     fn elect(&self, round: Round, (): ()) -> Participant {
-        self.participant(leader(self.0.committee, round.view().get()))
+        self.participant(leader(self.members.committee, self.view(round.view())))
     }
 }

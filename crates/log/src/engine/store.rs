@@ -4,8 +4,10 @@
 //! files and folders, first at the leader and then at each voter, while everyone waits. Here each change is
 //! a record, and the engine's syncs do nothing: the [gate](super::gate) flushes, when it must. A crash keeps
 //! a prefix of the changes, which is a state that a crash at an earlier moment could have left.
+//!
+//! Each consensus epoch has journals of its own, so no engine ever replays the votes of another.
 
-use crate::Error;
+use crate::{ConsensusEpoch, Error};
 use bulkhead_host::{
     DiskError, Host, Journal,
     backend::{Attempt, Backends, Disk, File},
@@ -43,6 +45,7 @@ enum Change {
 pub(crate) struct Store {
     host: Host,
     folder: Folder,
+    epoch: ConsensusEpoch,
     generation: u64,
     journal: Journal,
 }
@@ -63,40 +66,49 @@ struct Handle {
     name: String,
 }
 
-fn journal_name(generation: u64) -> String {
-    format!("{PREFIX}{generation:020}")
+fn epoch_prefix(epoch: ConsensusEpoch) -> String {
+    format!("{PREFIX}{:020}-", epoch.follows)
+}
+
+fn journal_name(epoch: ConsensusEpoch, generation: u64) -> String {
+    format!("{}{generation:020}", epoch_prefix(epoch))
 }
 
 async fn start_journal(
     host: &Host,
-    generation: u64,
+    name: &str,
     files: Files,
-    replaced: &[u64],
+    replaced: &[String],
 ) -> Result<Journal, DiskError> {
-    let mut journal = host.open_journal(&journal_name(generation)).await?.0;
+    let mut journal = host.open_journal(name).await?.0;
     journal.append(codec::encode(&Change::Start(files)));
     journal.sync().await?;
-    for &old in replaced {
-        host.destroy_journal(&journal_name(old)).await?;
+    for old in replaced {
+        host.destroy_journal(old).await?;
     }
     Ok(journal)
 }
 
 impl Store {
-    pub async fn open(host: &Host) -> Result<Self, Error> {
-        let names = host.journals().await?;
-        let old: Vec<u64> = names.iter().filter_map(|name| name.strip_prefix(PREFIX)?.parse().ok()).collect();
+    /// Destroys the votes of earlier epochs. So the block that began this one must be in the archive, or
+    /// after a crash we would be back in an epoch whose votes we have forgotten.
+    pub async fn open(host: &Host, epoch: ConsensusEpoch) -> Result<Self, Error> {
+        let mut names = host.journals().await?;
+        names.retain(|name| name.starts_with(PREFIX));
+        let prefix = epoch_prefix(epoch);
+        let old: Vec<u64> =
+            names.iter().filter_map(|name| name.strip_prefix(&prefix)?.parse().ok()).collect();
         let mut files = Files::new();
         for &generation in &old {
-            for record in host.open_journal(&journal_name(generation)).await?.1 {
+            for record in host.open_journal(&journal_name(epoch, generation)).await?.1 {
                 let change = codec::decode::<Change>(&record).ok().filter(|change| change.is_sane(&files));
                 change.ok_or_else(|| Error::Damaged("a vote cannot be read".into()))?.apply(&mut files);
             }
         }
         let generation = old.last().map_or(0, |last| last + 1);
-        let journal = start_journal(host, generation, files.clone(), &old).await?;
+        let journal = start_journal(host, &journal_name(epoch, generation), files.clone(), &names).await?;
         let folder = Folder(Arc::new(Contents { files, unflushed: Vec::new(), change_bytes: 0 }.into()));
-        Ok(Self { host: host.clone(), folder, generation, journal })
+        Ok(Self { host: host.clone(), folder, epoch, generation, journal })
     }
 
     /// Our host, with the store for its disk.
@@ -125,8 +137,10 @@ impl Store {
             (contents.unflushed, contents.change_bytes) = (Vec::new(), 0);
             contents.files.clone()
         };
-        self.journal = start_journal(&self.host, self.generation + 1, files, &[self.generation]).await?;
+        let replaced = journal_name(self.epoch, self.generation);
         self.generation += 1;
+        let name = journal_name(self.epoch, self.generation);
+        self.journal = start_journal(&self.host, &name, files, &[replaced]).await?;
         Ok(())
     }
 }
@@ -224,10 +238,13 @@ mod tests {
         Simulation::new(0).run(async |world| {
             for (name, length) in [("a", 64 << 20), ("b", usize::MAX)] {
                 let machine = world.machine(name);
-                let mut store = Store::open(&machine.boot()).await.unwrap();
+                let mut store = Store::open(&machine.boot(), ConsensusEpoch::FIRST).await.unwrap();
                 store.journal.append(codec::encode(&Change::Resize { name: "view".into(), length }));
                 store.journal.sync().await.unwrap();
-                assert!(matches!(Store::open(&machine.boot()).await, Err(Error::Damaged(_))));
+                assert!(matches!(
+                    Store::open(&machine.boot(), ConsensusEpoch::FIRST).await,
+                    Err(Error::Damaged(_))
+                ));
             }
         });
     }
@@ -236,7 +253,7 @@ mod tests {
     fn what_was_flushed_survives_a_crash_and_compacting_frees_the_rest() {
         Simulation::new(0).run(async |world| {
             let machine = world.machine("a");
-            let mut store = Store::open(&machine.boot()).await.unwrap();
+            let mut store = Store::open(&machine.boot(), ConsensusEpoch::FIRST).await.unwrap();
             let (file, _) = store.host().backends().disk.open("", "view").await.unwrap();
             while !store.is_overgrown() {
                 file.write(0, vec![1; 100_000].into(), true).await.unwrap();
@@ -248,7 +265,7 @@ mod tests {
             store.flush().await.unwrap();
             file.write(0, vec![3].into(), true).await.unwrap();
 
-            let store = Store::open(&machine.boot()).await.unwrap();
+            let store = Store::open(&machine.boot(), ConsensusEpoch::FIRST).await.unwrap();
             assert_eq!(store.folder.0.lock().files["view"], [1, 1, 2]);
             let image = machine.image();
             assert!(

@@ -16,7 +16,7 @@ use std::{io, num::NonZeroUsize, sync::Arc, time::SystemTime};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 /// Several times the largest certificate.
-const FRAME_BYTES_MAX: usize = 4096;
+pub(crate) const FRAME_BYTES_MAX: usize = 4096;
 const WAITING_PER_PEER_MAX: NonZeroUsize = NZUsize!(256);
 
 type Arrival = (PublicKey, Bytes, OwnedSemaphorePermit);
@@ -97,7 +97,8 @@ impl CheckedSender for Addressed<'_> {
 
     fn send(self, message: impl Into<IoBufs> + Send, _priority: bool) -> Unreliable<Feedback> {
         let Outbound { rules, gate, channel } = self.outbound;
-        let frame = codec::encode(&Message::Engine(*channel, message.into().coalesce().into()));
+        let frame =
+            codec::encode(&Message::Engine(rules.epoch(), *channel, message.into().coalesce().into()));
         if *channel == Channel::Votes {
             gate.note_vote();
             gate.pass(Output::Call(Call::Voted(frame.clone())));

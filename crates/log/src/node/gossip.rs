@@ -2,8 +2,11 @@
 
 use super::{Node, Question};
 use crate::{
-    BLOCK_BYTES_MAX, Block, Channel, Error, Final, Message, Place, Pulse, View, archive::Job, engine::Vote,
-    leader, message::RATION_BYTES,
+    BLOCK_BYTES_MAX, Block, Channel, ConsensusEpoch, Error, Final, Message, Place, Pulse, View,
+    archive::Job,
+    engine::{FRAME_BYTES_MAX, Vote},
+    leader,
+    message::RATION_BYTES,
 };
 use bulkhead_host::Event;
 use bulkhead_primitives::{OperatorId, codec};
@@ -46,10 +49,10 @@ impl Node {
     async fn consider(&mut self, from: OperatorId, message: Message) -> Result<(), Error> {
         let now = self.host.now();
         match message {
-            Message::Engine(channel, frame) => self.pass_to_engine(from, channel, frame),
+            Message::Engine(epoch, channel, frame) => self.pass_to_engine(from, epoch, channel, frame),
             Message::Entry { tip, entry } => drop(self.pool.add(from, tip, entry, now)),
             Message::Block(block) => self.consider_block(from, block),
-            Message::Want(place) => self.supply_block(from, place),
+            Message::Want { place, tip } => self.supply_block(from, place, tip),
             Message::Since(view) => {
                 self.read_for(from, view, |finals| Some(Message::Finals(fit_in_frame(finals))))
             }
@@ -68,14 +71,19 @@ impl Node {
         }
     }
 
-    fn pass_to_engine(&mut self, from: OperatorId, channel: Channel, frame: Bytes) {
-        if let Some(peer) =
-            self.peers.get(from).filter(|_| channel == Channel::Votes && frame.len() <= VOTE_BYTES_MAX)
-        {
+    fn pass_to_engine(&mut self, from: OperatorId, epoch: ConsensusEpoch, channel: Channel, frame: Bytes) {
+        let ours = self.epoch.rules.epoch();
+        let Some(peer) = self.peers.get(from) else { return };
+        // A peer that is in an epoch which has ended learns that from our pulses.
+        if epoch < ours || frame.len() > FRAME_BYTES_MAX {
+            return;
+        }
+        if channel == Channel::Votes && frame.len() <= VOTE_BYTES_MAX {
             peer.last_vote = Some(frame.clone());
         }
-        if let Some(engine) = &self.engine {
-            engine.hear(from, channel, frame);
+        match &self.engine {
+            Some(engine) if epoch == ours => engine.hear(from, channel, frame),
+            _ => peer.keep_early(epoch, channel, frame),
         }
     }
 
@@ -90,13 +98,15 @@ impl Node {
         }
     }
 
-    fn supply_block(&mut self, to: OperatorId, place: Place) {
+    fn supply_block(&mut self, to: OperatorId, place: Place, their_tip: View) {
         if let Some(block) = self.chain.candidate(&place) {
             self.send(to, &Message::Block(block.clone()));
-        } else if (1..=self.chain.tip().view).contains(&place.view) {
-            self.read_for(to, place.view - 1, move |finals| {
-                let mut blocks = finals.into_iter().flat_map(|stored| stored.blocks);
-                blocks.find(|block| block.view == place.view).map(Message::Block)
+        } else if their_tip < self.chain.tip().view {
+            // We look above the peer's tip and not by view: a descendant's view is used again in the next epoch.
+            self.read_for(to, their_tip, move |finals| {
+                let mut blocks = finals.iter().flat_map(Final::chain);
+                let wanted = blocks.find(|block| block.view == place.view && block.place() == place)?;
+                Some(Message::Block(wanted.clone()))
             });
         }
     }
@@ -125,17 +135,18 @@ impl Node {
     async fn catch_up(&mut self, from: OperatorId, finals: Vec<Final>) -> Result<(), Error> {
         let before = self.chain.tip();
         for offered in finals {
-            if !self.chain.would_take(&offered) {
+            if !self.chain.would_take(&offered) || self.epoch.rules.is_of_another_epoch(&offered.certificate)
+            {
                 continue;
             }
-            let Some(proof) =
-                self.rules.check(&offered.certificate).filter(|proof| proof.place.view == offered.view())
-            else {
+            let certified = offered.certified().map(|block| block.view);
+            let proof = self.epoch.rules.check(&offered.certificate);
+            let Some(proof) = proof.filter(|proof| Some(proof.place.view) == certified) else {
                 self.shun(from);
                 break;
             };
-            self.recall(self.rules.vote_in(&proof, self.config.me));
-            self.chain.take(proof, offered.blocks);
+            self.recall(self.epoch.rules.vote_in(&proof, self.config.me));
+            self.chain.take(proof, &offered);
             self.deliver().await?;
             self.host.yield_now().await;
         }
@@ -168,7 +179,7 @@ impl Node {
     fn consider_pulse(&mut self, from: OperatorId, pulse: Pulse) {
         self.send(from, &Message::Echo(pulse.sent));
         if let Some(vote) = pulse.your_vote.filter(|_| self.engine.is_none() && !self.forgot_votes) {
-            self.recall(self.rules.check_vote(&vote, self.config.me));
+            self.recall(self.epoch.rules.check_vote(&vote, self.config.me));
         }
         if let Some(peer) = self.peers.get(from) {
             (peer.tip, peer.voting) = (Some(pulse.tip), pulse.view.is_some());
@@ -180,7 +191,7 @@ impl Node {
         if let Some(ticket) =
             self.ticket.clone().filter(|_| pulse.view.is_some_and(|view| view < self.pace.view()))
         {
-            self.send(from, &Message::Engine(Channel::Certificates, ticket));
+            self.send(from, &Message::Engine(self.epoch.rules.epoch(), Channel::Certificates, ticket));
         }
     }
 
@@ -201,7 +212,7 @@ impl Node {
             });
             !questions.is_empty()
         });
-        self.questions.keys().chain(&self.gap).for_each(|&place| self.broadcast(&Message::Want(place)));
+        self.questions.keys().chain(&self.gap).for_each(|&place| self.want(place));
         if self.pace.has_missed() && self.pool.len() > 0 {
             self.repeat_for_engine();
         }
@@ -219,7 +230,11 @@ impl Node {
     fn repeat_for_engine(&self) {
         // A peer that has skipped a view cannot vote without its certificate, and may ask a dead peer for it.
         for (_, certificate) in &self.trail {
-            self.broadcast(&Message::Engine(Channel::Certificates, certificate.clone()));
+            self.broadcast(&Message::Engine(
+                self.epoch.rules.epoch(),
+                Channel::Certificates,
+                certificate.clone(),
+            ));
         }
         // A proposal, or a vote for one, the engine never repeats at all.
         self.votes.iter().flatten().for_each(|frame| self.mesh.broadcast(frame.clone()));
@@ -235,19 +250,20 @@ impl Node {
     }
 }
 
-/// As many as a frame has room for. If that is not even one, its last block, from which the receiver works
+/// As many as a frame has room for. If that is not even one, the block that it certifies, from which the receiver works
 /// its way back.
 fn fit_in_frame(mut finals: Vec<Final>) -> Vec<Final> {
     const OVERHEAD_BYTES: usize = 1024;
     let mut room = BLOCK_BYTES_MAX + OVERHEAD_BYTES;
     let fits = |next: &&Final| {
-        let weight = next.blocks.iter().map(|block| block.weight() + OVERHEAD_BYTES).sum();
+        let weight = next.chain().map(|block| block.weight() + OVERHEAD_BYTES).sum();
         room.checked_sub(weight).map(|left| room = left).is_some()
     };
     let count = finals.iter().take_while(fits).count();
     finals.truncate(count.max(1));
     if let Some(first) = finals.first_mut().filter(|_| count == 0) {
-        first.blocks.drain(..first.blocks.len().saturating_sub(1));
+        first.blocks = first.certified().cloned().into_iter().collect();
+        first.descendants.clear();
     }
     finals
 }

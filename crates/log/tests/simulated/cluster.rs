@@ -1,8 +1,14 @@
 //! Seven logs in the simulator. Each rejoins as a control node does, and all that they deliver is compared.
 
+use crate::filter::{self, Filter};
 use bulkhead_host::{Host, Mesh, Tasks};
-use bulkhead_log::{Config, Final, LIMITS, Log, Status, Timing, Verifier};
-use bulkhead_primitives::{Digest, OperatorId, Roster, SecretKey};
+use bulkhead_log::{Config, ConsensusEpoch, Final, LIMITS, Log, Message, Status, Timing, Verifier};
+use bulkhead_primitives::{OperatorId, Roster, SecretKey, Signed, codec};
+use bulkhead_protocol::{
+    genesis::Genesis,
+    incarnation::{Incarnation, Life, Scope},
+    ledger::{Entry, Ledger, Process},
+};
 use bulkhead_simulator::{Machine, World};
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -16,11 +22,13 @@ pub const TWINS: [usize; 2] = [SIZE, SIZE + 1];
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Start {
-    /// It votes at once: it never has, or it trusts its disk.
+    /// It votes in every epoch: it never has, or it trusts its disk.
     Voting,
-    /// It votes once an entry of its own is final.
+    /// It announces itself, and votes in the epochs in which the ledger names it.
     Fenced,
     Following,
+    /// Its ledger lags so far that it keeps asking to vote in the first epoch.
+    Lagging,
 }
 
 pub struct Cluster {
@@ -29,6 +37,7 @@ pub struct Cluster {
     seats: Vec<Arc<Mutex<Seat>>>,
     /// The longest log that anyone has delivered.
     agreed: Arc<Mutex<Vec<Bytes>>>,
+    filter: Filter,
 }
 
 #[derive(Default)]
@@ -36,14 +45,27 @@ struct Seat {
     submissions: Option<mpsc::UnboundedSender<Bytes>>,
     delivered: usize,
     status: Status,
+    /// The lots that ended an epoch.
+    endings: Vec<Final>,
 }
 
 fn key(index: usize) -> SecretKey {
     SecretKey::from_seed(&[(index % SIZE) as u8; 32])
 }
 
+fn genesis() -> Genesis {
+    let keys = (0..SIZE).map(|index| key(index).public().clone()).collect();
+    Genesis { keys, nonces: Vec::new(), seeds: Vec::new() }
+}
+
 pub fn roster() -> Roster {
-    Roster::new(Digest::ZERO, (0..SIZE).map(|index| key(index).public().clone()).collect()).unwrap()
+    genesis().roster().unwrap()
+}
+
+pub fn announcement(index: usize, life: Life, nonce: [u8; 16]) -> Bytes {
+    let incarnation = Incarnation { scope: Scope::Control, life, nonce };
+    let signed = Signed::new(incarnation, &roster(), OperatorId((index % SIZE) as u8), &key(index));
+    codec::encode(&Entry::Incarnation(signed))
 }
 
 impl Cluster {
@@ -58,6 +80,7 @@ impl Cluster {
             has_twins,
             seats: (0..size).map(|_| Arc::default()).collect(),
             agreed: Arc::default(),
+            filter: Filter::default(),
         };
         (0..size).for_each(|index| cluster.boot(index, Start::Voting));
         cluster.world.sleep(Duration::from_secs(1)).await;
@@ -69,7 +92,8 @@ impl Cluster {
     }
 
     pub fn boot(&self, index: usize, start: Start) {
-        let (host, (submissions, queue)) = (self.machine(index).boot(), mpsc::unbounded_channel());
+        let host = filter::apply(&self.machine(index).boot(), index, &self.filter);
+        let (submissions, queue) = mpsc::unbounded_channel();
         *self.seats[index].lock() = Seat { submissions: Some(submissions), ..Seat::default() };
         let (seat, agreed) = (self.seats[index].clone(), self.agreed.clone());
         let twin_offset = if self.has_twins && index >= 5 { SIZE } else { 0 };
@@ -78,6 +102,15 @@ impl Cluster {
 
     pub fn status(&self, index: usize) -> Status {
         self.seats[index].lock().status.clone()
+    }
+
+    /// From now on, a message from one machine to another is lost if this says so.
+    pub fn lose(&self, is_lost: impl FnMut(usize, usize, &Message) -> bool + Send + 'static) {
+        *self.filter.lock() = Some(Box::new(is_lost));
+    }
+
+    pub fn endings(&self, index: usize) -> Vec<Final> {
+        self.seats[index].lock().endings.clone()
     }
 
     pub fn submit(&self, index: usize, entry: impl Into<Bytes>) {
@@ -121,40 +154,67 @@ async fn operate(
         let machine = peer.index() + if peer.index() < TWINS.len() { twin_offset } else { 0 };
         mesh.route(peer, &format!("m{machine}:1"), roster.key(peer).unwrap());
     }
-    let mut verifier = Verifier::new(&roster);
-    let mut record = |delivered: &Final| {
-        verifier.extend(delivered).unwrap();
-        let (mut seat, mut agreed) = (seat.lock(), agreed.lock());
+    let mut follower = Follower {
+        verifier: Verifier::new(&roster),
+        ledger: Ledger::new(genesis()).unwrap(),
+        epoch: ConsensusEpoch::FIRST,
+        seat: seat.clone(),
+        agreed,
+    };
+    let config = Config { roster, me, key: key(index), timing: Timing::default() };
+    let mut log = Log::open(&host, config, (mesh, inbox), |stored| follower.take(stored)).await.unwrap();
+    let nonce = u128::from(host.now().unix_micros).to_le_bytes();
+    let mut settled = None;
+    loop {
+        if start == Start::Lagging {
+            log.vote(ConsensusEpoch::FIRST);
+        }
+        if settled.replace(follower.epoch) != Some(follower.epoch) {
+            if start == Start::Voting || follower.ledger.names(me, Process::Successor(nonce)) {
+                log.vote(follower.epoch);
+            } else if start == Start::Fenced {
+                log.submit(announcement(index, follower.ledger.life(Scope::Control, me) + 1, nonce));
+            }
+        }
+        tokio::select! {
+            biased;
+            Some(entry) = submissions.recv() => log.submit(entry),
+            delivered = log.next() => follower.take(&delivered.unwrap()),
+            () = host.sleep(Duration::from_millis(50)) => {}
+        }
+        seat.lock().status = log.status();
+    }
+}
+
+/// Checks what one log delivers, and keeps its ledger.
+struct Follower {
+    verifier: Verifier,
+    ledger: Ledger,
+    epoch: ConsensusEpoch,
+    seat: Arc<Mutex<Seat>>,
+    agreed: Arc<Mutex<Vec<Bytes>>>,
+}
+
+impl Follower {
+    fn take(&mut self, delivered: &Final) {
+        self.verifier.extend(delivered).unwrap();
+        let mut seat = self.seat.lock();
+        let mut agreed = self.agreed.lock();
+        let lives = self.ledger.control_lives();
         for entry in delivered.entries() {
             match agreed.get(seat.delivered) {
                 Some(earlier) => assert_eq!(entry, earlier, "the log has forked"),
                 None => agreed.push(entry.clone()),
             }
             seat.delivered += 1;
-        }
-    };
-    let config = Config { roster, me, key: key(index), timing: Timing::default() };
-    let mut log = Log::open(&host, config, (mesh, inbox), &mut record).await.unwrap();
-    let fence = Bytes::from(format!("{me} is back at {:?}", host.now()));
-    match start {
-        Start::Voting => log.vote(),
-        Start::Fenced => log.submit(fence.clone()),
-        Start::Following => {}
-    }
-    loop {
-        tokio::select! {
-            biased;
-            Some(entry) = submissions.recv() => log.submit(entry),
-            delivered = log.next() => {
-                let delivered = delivered.unwrap();
-                record(&delivered);
-                if delivered.entries().any(|entry| *entry == fence) {
-                    log.vote();
-                }
+            if let Ok(entry) = codec::decode(entry) {
+                self.ledger.apply(&entry).ok();
             }
-            () = host.sleep(Duration::from_millis(50)) => {}
         }
-        seat.lock().status = log.status();
+        if self.ledger.control_lives() != lives {
+            self.epoch = ConsensusEpoch { follows: delivered.view() };
+            seat.endings.push(delivered.clone());
+        }
     }
 }
 

@@ -2,6 +2,8 @@
 #![allow(clippy::unwrap_used)]
 
 mod cluster;
+mod epochs;
+mod filter;
 
 use bulkhead_log::{ENTRY_BYTES_MAX, Timing};
 use bulkhead_simulator::{Simulation, Weather};

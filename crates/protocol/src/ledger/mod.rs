@@ -5,10 +5,12 @@
 //! one, and all agree.
 
 mod deployment;
+mod succession;
 #[cfg(test)]
 mod tests;
 
 pub use deployment::{Admission, Deployment, OPEN_ROUNDS, Stand};
+pub use succession::{Process, Succession};
 
 use crate::{
     genesis::{Genesis, NewEpoch, Unanimous},
