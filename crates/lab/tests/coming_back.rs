@@ -2,9 +2,12 @@
 
 use bulkhead_client::{Client, Config, Ending, Error, Focus, Published};
 use bulkhead_harness::local::Node;
-use bulkhead_lab::simulate::{Cluster, Member, Scenario, stage};
+use bulkhead_lab::{
+    intercept::{Insider, Line, Meddler, Message},
+    simulate::{Cluster, Member, Scenario, stage},
+};
 use bulkhead_primitives::{OperatorId, Window};
-use bulkhead_protocol::operator::Policy;
+use bulkhead_protocol::{feed::Feed, operator::Policy};
 use bulkhead_workload::Arbitrary;
 use std::time::Duration;
 
@@ -40,6 +43,26 @@ fn a_worker_that_was_only_paused_hands_its_disk_over_without_a_grace_period() {
     );
 }
 
+/// Delays the news that a shard is no longer a worker's. Else chance decides whether that comes in one batch
+/// with the ledger that is sent just before it.
+struct LateRelease;
+
+impl Meddler for LateRelease {
+    fn outgoing(&mut self, insider: &mut Insider, line: &Line, message: Message) -> Vec<Message> {
+        if !matches!(message, Message::Feed(_, Feed::Release { .. })) {
+            return vec![message];
+        }
+        let delay = insider.host.sleep(Duration::from_millis(20));
+        let line = line.clone();
+        let send = async move {
+            delay.await;
+            line.send(&message);
+        };
+        insider.host.spawn(send).detach();
+        Vec::new()
+    }
+}
+
 /// It learns of its heir's life first, and only later that the shard is no longer its own.
 #[test]
 fn so_does_a_worker_that_was_only_cut_off() {
@@ -54,7 +77,8 @@ fn so_does_a_worker_that_was_only_cut_off() {
         until(cluster, || cluster.world.paths().contains_key("release-shard")).await;
         assert!(cluster.world.paths().contains_key("displaced"));
     };
-    assert_eq!(move_as_two_fall(false, cut, mend).unwrap(), 1);
+    let scenario = Scenario { meddlers: vec![Box::new(|| Box::new(LateRelease))], ..Scenario::calm() };
+    assert_eq!(move_as_two_fall_in(scenario, false, cut, mend).unwrap(), 1);
 }
 
 #[test]
@@ -79,8 +103,17 @@ fn move_as_two_fall(
     stop: fn(&Cluster, &Member),
     start: impl AsyncFnOnce(&Cluster, &Member),
 ) -> anyhow::Result<u64> {
+    move_as_two_fall_in(Scenario::calm(), grace, stop, start)
+}
+
+fn move_as_two_fall_in(
+    scenario: Scenario,
+    grace: bool,
+    stop: fn(&Cluster, &Member),
+    start: impl AsyncFnOnce(&Cluster, &Member),
+) -> anyhow::Result<u64> {
     let workload = Arbitrary { rounds: 8, auctions: 2, members: 2, ..Arbitrary::default() };
-    let mut scenario = Scenario::calm().deploying(LANE, |interface| workload.generate(interface))?;
+    let mut scenario = scenario.deploying(LANE, |interface| workload.generate(interface))?;
     scenario.policy.grace = grace;
     let script = async |cluster: &Cluster| {
         let (world, old, new) = (&cluster.world, worker(0, 0), worker(0, 1));
