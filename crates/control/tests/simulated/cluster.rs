@@ -25,7 +25,7 @@ use tokio::sync::watch;
 
 pub const ALL: [u8; 7] = [0, 1, 2, 3, 4, 5, 6];
 pub const SHARDS: u16 = 2;
-const LIMITS: Limits = Limits { kind: LinkKind::Admin, ..stand_in::LIMITS };
+pub const LIMITS: Limits = Limits { kind: LinkKind::Admin, ..stand_in::LIMITS };
 
 const SOURCE: &str = "
 committee 7 tolerating 2;

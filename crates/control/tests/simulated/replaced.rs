@@ -3,13 +3,10 @@
 //! Operator 2 has the machines `old2` and `new2`. The cheaters 0 and 1 run `c0` and `c1` towards one half of
 //! the honest processes, and `b0` and `b1` towards the other. Each half would then be a quorum.
 
-use crate::{
-    cluster::{ALL, admin_key},
-    stand_in::LIMITS,
-};
+use crate::cluster::{ALL, LIMITS, admin_key};
 use bulkhead_control::{Config, message::Greeting};
 use bulkhead_host::{
-    Host,
+    Host, LinkKind,
     backend::{Acceptor, Attempt, Backends, Connection, Network, Writer},
 };
 use bulkhead_log::{Final, Message, Place, Verifier, View};
@@ -80,11 +77,12 @@ impl Network for Routed {
         address: &'a str,
         key: &'a SecretKey,
         peer: &'a PublicKey,
+        kind: LinkKind,
     ) -> Attempt<'a, Connection> {
         Box::pin(async move {
             let operator = address[1..2].parse().unwrap();
             let to = self.act.lock().route(self.from, operator).ok_or(io::ErrorKind::TimedOut)?;
-            let connection = self.inner.connect(&format!("{to}:1"), key, peer).await?;
+            let connection = self.inner.connect(&format!("{to}:1"), key, peer, kind).await?;
             let writer = RoutedWriter {
                 inner: connection.writer,
                 from: self.from,

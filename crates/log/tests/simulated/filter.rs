@@ -1,7 +1,7 @@
 //! A network that loses the very messages that a test picks.
 
 use bulkhead_host::{
-    Host,
+    Host, LinkKind,
     backend::{Acceptor, Attempt, Backends, Connection, Network, Writer},
 };
 use bulkhead_log::Message;
@@ -43,9 +43,10 @@ impl Network for Filtered {
         address: &'a str,
         key: &'a SecretKey,
         peer: &'a PublicKey,
+        kind: LinkKind,
     ) -> Attempt<'a, Connection> {
         Box::pin(async move {
-            let connection = self.inner.connect(address, key, peer).await?;
+            let connection = self.inner.connect(address, key, peer, kind).await?;
             let to = address[1..2].parse().unwrap();
             let writer =
                 FilteredWriter { inner: connection.writer, from: self.from, to, filter: self.filter.clone() };
