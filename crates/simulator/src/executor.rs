@@ -28,6 +28,8 @@ pub struct Process {
     alive: AtomicBool,
     /// Once its disk has refused a write, a panic is a fair way for it to stop.
     pub refused_a_write: AtomicBool,
+    /// It lost power, and none of its peers was told.
+    pub vanished: AtomicBool,
     /// While it is paused, the tasks that would have run.
     held: Mutex<Option<Vec<Arc<Ticket>>>>,
 }
@@ -38,6 +40,7 @@ impl Process {
             span,
             alive: AtomicBool::new(true),
             refused_a_write: AtomicBool::new(false),
+            vanished: AtomicBool::new(false),
             held: Mutex::new(None),
         }
     }

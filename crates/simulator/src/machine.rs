@@ -58,6 +58,7 @@ impl Machine {
     /// Starts a new process, after crashing the one that runs, if any.
     pub fn boot(&self) -> Host {
         self.crash();
+        self.0.wires.set_dark(&self.0.name, false);
         let Parts { name, executor, wires, drive, skew_micros, .. } = &*self.0;
         let process = Arc::new(Process::new(tracing::error_span!(parent: None, "on", machine = %name)));
         *self.0.process.lock() = Some(process.clone());
@@ -86,6 +87,16 @@ impl Machine {
         if self.kill() {
             self.0.drive.lose_power();
         }
+    }
+
+    /// Cuts the power, and closes no connection. A peer finds out only by writing, and attempts to connect
+    /// hang until the machine is booted again.
+    pub fn crash_silently(&self) {
+        if let Some(process) = &*self.0.process.lock() {
+            process.vanished.store(true, Relaxed);
+        }
+        self.0.wires.set_dark(&self.0.name, true);
+        self.crash();
     }
 
     /// Ends the process and leaves the disk alone. Says whether there was one.

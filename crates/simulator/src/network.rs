@@ -10,7 +10,7 @@ use bulkhead_primitives::{PublicKey, SecretKey};
 use futures::{StreamExt, channel::mpsc};
 use parking_lot::Mutex;
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     io::ErrorKind,
     ops::Range,
     sync::Arc,
@@ -20,6 +20,9 @@ use std::{
 
 /// How long an attempt to connect across a cut takes to fail.
 const CONNECT_TIMEOUT: Range<Duration> = Duration::from_millis(100)..Duration::from_secs(3);
+
+/// The same for a machine without power, which answers nothing.
+const DARK_CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// What happens to frames. The four chances are for each frame.
 #[derive(Debug, Clone, PartialEq)]
@@ -64,6 +67,10 @@ struct State {
     weather: Weather,
     local_weather: BTreeMap<String, Weather>,
     cuts: BTreeMap<String, BTreeMap<String, u32>>,
+    /// The machines that lost power silently and are still off.
+    dark: BTreeSet<String>,
+    /// The machine on which each address was last listened at.
+    homes: BTreeMap<String, Arc<str>>,
     /// Weak, so that a listener goes with its owner.
     listeners: BTreeMap<String, std::sync::Weak<Listening>>,
 }
@@ -76,8 +83,9 @@ struct Listening {
 
 impl Wires {
     pub fn new(executor: Arc<Executor>) -> Self {
-        let (local_weather, cuts, listeners) = Default::default();
-        Self { executor, state: Mutex::new(State { weather: Weather::CALM, local_weather, cuts, listeners }) }
+        let (local_weather, cuts, dark, homes, listeners) = Default::default();
+        let state = State { weather: Weather::CALM, local_weather, cuts, dark, homes, listeners };
+        Self { executor, state: Mutex::new(state) }
     }
 
     pub fn set_weather(&self, weather: Weather) {
@@ -103,6 +111,20 @@ impl Wires {
 
     pub fn is_cut(&self, from: &str, to: &str) -> bool {
         self.state.lock().cuts.get(from).and_then(|cuts| cuts.get(to)).is_some_and(|&cuts| cuts > 0)
+    }
+
+    pub fn set_dark(&self, machine: &str, is_dark: bool) {
+        let dark = &mut self.state.lock().dark;
+        if is_dark {
+            dark.insert(machine.into());
+        } else {
+            dark.remove(machine);
+        }
+    }
+
+    fn is_dark(&self, address: &str) -> bool {
+        let state = self.state.lock();
+        state.homes.get(address).is_some_and(|machine| state.dark.contains(&**machine))
     }
 
     pub fn is_listening(&self, machine: &str) -> bool {
@@ -142,6 +164,7 @@ impl Network for Port {
             let (arrivals, queue) = mpsc::unbounded();
             let listening = Arc::new(Listening { port: self.clone(), key: key.public().clone(), arrivals });
             self.wires.state.lock().listeners.insert(address.clone(), Arc::downgrade(&listening));
+            self.wires.state.lock().homes.insert(address.clone(), self.machine.clone());
             Ok(Box::new(Door { address, queue, _listening: listening }) as Box<dyn Acceptor>)
         })
     }
@@ -156,6 +179,10 @@ impl Network for Port {
         Box::pin(async move {
             let executor = &self.wires.executor;
             executor.timer(2 * executor.span_in(&self.wires.weather_of(&self.machine).delay)).await;
+            if self.wires.is_dark(address) {
+                executor.timer(DARK_CONNECT_TIMEOUT).await;
+                return Err(ErrorKind::TimedOut.into());
+            }
             let listening = self.wires.listener(address).filter(|_| self.process.is_alive());
             let listening = listening.ok_or(ErrorKind::ConnectionRefused)?;
             if self.wires.is_cut(&self.machine, &listening.port.machine) {

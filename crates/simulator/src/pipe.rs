@@ -11,7 +11,7 @@ use std::{
     collections::BTreeMap,
     future::poll_fn,
     io::{self, ErrorKind},
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
     task::{Context, Poll, ready},
     time::Duration,
 };
@@ -20,6 +20,8 @@ use std::{
 const UNREAD_BYTES_MAX: usize = 4 << 20;
 /// How long it can take to notice that a peer has lost power, unless it is back and we write to it.
 const NOTICE_MAX: Duration = Duration::from_secs(5);
+/// How long the kernel goes on resending to a peer that has vanished, before it gives the connection up.
+const RESEND_TIME: Duration = Duration::from_secs(15);
 
 #[derive(Default)]
 struct Pipe {
@@ -38,6 +40,8 @@ struct Flow {
     /// When the reader learns that nothing more will come.
     end: Option<Duration>,
     unread_for_ever: bool,
+    /// A frame went to a peer that had vanished, and all later ones wait behind it.
+    is_stuck: bool,
 }
 
 impl Pipe {
@@ -117,6 +121,13 @@ impl Outward {
         // A machine that has come back answers the first frame of an old connection with a reset.
         let is_disowned =
             !lost && !self.far.process.is_alive() && self.far.wires.is_listening(&self.far.machine);
+        // TCP at its worst: it backs off so far that no resent packet meets the machine when it is back.
+        if flow.is_stuck || (self.far.process.vanished.load(Relaxed) && !is_disowned) {
+            flow.is_stuck = true;
+            drop(flow);
+            self.back.end_at(executor.elapsed() + RESEND_TIME);
+            return Ok(());
+        }
         if flow.end.is_some() || is_disowned || (lost && first) || executor.chance(weather.reset) {
             drop(flow);
             self.pipe.end_at(arrival);
@@ -162,6 +173,9 @@ impl Writer for Outward {
 impl Drop for Outward {
     fn drop(&mut self) {
         let Port { wires, machine, process } = &self.port;
+        if process.vanished.load(Relaxed) {
+            return;
+        }
         let executor = &wires.executor;
         let unnoticed = !process.is_alive() && executor.chance(0.5);
         let delay = if unnoticed { Duration::ZERO..NOTICE_MAX } else { wires.weather_of(machine).delay };

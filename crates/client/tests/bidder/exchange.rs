@@ -34,7 +34,24 @@ const WORKERS: usize = 2;
 pub struct Exchange {
     pub world: World,
     pub admin: Admin,
-    engine: Engine,
+    pub engine: Engine,
+    policy: Policy,
+}
+
+/// What is deployed, and on what terms.
+pub struct Setup {
+    pub source: &'static str,
+    /// The parameters of the first round's auctions.
+    pub auctions: Vec<Vec<u64>>,
+    pub quota_bytes: u64,
+    pub policy: Policy,
+}
+
+impl Default for Setup {
+    fn default() -> Self {
+        let auctions = vec![vec![SHIPPER.to_word(), 100]; AUCTIONS];
+        Self { source: LANE, auctions, quota_bytes: 1 << 20, policy: Policy::default() }
+    }
 }
 
 /// Changes a reply from an operator, or loses it.
@@ -42,6 +59,10 @@ pub type Lie = Arc<dyn Fn(OperatorId, Reply) -> Option<Reply> + Send + Sync>;
 
 pub fn operator_key(operator: OperatorId) -> SecretKey {
     SecretKey::from_seed(&[operator.0; 32])
+}
+
+fn admin_key() -> SecretKey {
+    SecretKey::from_seed(&[99; 32])
 }
 
 pub fn party_key(party: Party) -> SecretKey {
@@ -64,29 +85,41 @@ pub async fn send(client: &Client, order: Order) -> Fate {
 
 impl Exchange {
     pub async fn open(world: World) -> Self {
+        Self::set_up(world, Setup::default()).await
+    }
+
+    pub async fn set_up(world: World, Setup { source, auctions, quota_bytes, policy }: Setup) -> Self {
         let contact = |operator: OperatorId| Contact {
             key: operator_key(operator).public().clone(),
             control: format!("{operator}:100"),
             gateways: (1..=WORKERS).map(|number| format!("{operator}:10{number}")).collect(),
         };
         let cluster = Cluster { operators: Committee::Seven.operators().map(contact).collect() };
-        let admin_key = SecretKey::from_seed(&[99; 32]);
-        for operator in Committee::Seven.operators() {
-            boot(&world, &cluster, operator, admin_key.public());
+                for operator in Committee::Seven.operators() {
+            boot(&world, &cluster, operator, policy);
         }
-        let admin = Admin::of_all(&world.host(), &cluster, &admin_key).unwrap();
+        let admin = Admin::of_all(&world.host(), &cluster, &admin_key()).unwrap();
         admin.until(7, |status| (status.phase == Phase::Ready).then_some(())).await;
 
-        let engine = Engine::new(bulkhead_compiler::compile(LANE, Default::default()).unwrap().into());
-        let program = bulkhead_deployment::describe("lane", LANE, &engine, 1, Shape::SMALL).into();
-        let bidder = |party| Bidder { party, key: party_key(party).public().clone(), quota_bytes: 1 << 20 };
+        let engine = Engine::new(bulkhead_compiler::compile(source, Default::default()).unwrap().into());
+        let program = bulkhead_deployment::describe("lane", source, &engine, 1, Shape::SMALL).into();
+        let bidder = |party| Bidder { party, key: party_key(party).public().clone(), quota_bytes };
         admin.change(Change::Deploy { program, schedule: Schedule::BY_HAND }).await.unwrap();
         admin
             .change(Change::Admit { deployment: 0, bidders: [CARRIER, SHIPPER].map(bidder).into() })
             .await
             .unwrap();
-        admin.list(0, 0, 0, vec![vec![SHIPPER.to_word(), 100]; AUCTIONS]).await.unwrap();
-        Self { world, admin, engine }
+        admin.list(0, 0, 0, auctions).await.unwrap();
+        Self { world, admin, engine, policy }
+    }
+
+    /// Starts every operator again, and an administrator that has no links from before.
+    pub fn restart(&mut self) {
+        let cluster = self.admin.cluster().clone();
+        for operator in Committee::Seven.operators() {
+            boot(&self.world, &cluster, operator, self.policy);
+        }
+        self.admin = Admin::of_all(&self.world.host(), &cluster, &admin_key()).unwrap();
     }
 
     /// Number 0 is the control node, and the rest are workers.
@@ -127,16 +160,16 @@ impl Exchange {
     }
 }
 
-fn boot(world: &World, cluster: &Cluster, operator: OperatorId, admin: &PublicKey) {
+fn boot(world: &World, cluster: &Cluster, operator: OperatorId, policy: Policy) {
     let Contact { control, gateways, .. } = cluster.operators[operator.index()].clone();
-    let (policy, key) = (Policy::default(), operator_key(operator));
+    let key = operator_key(operator);
     for address in gateways.clone() {
         let (host, listen, control) = (world.machine(&address).boot(), address.clone(), control.clone());
         let config = bulkhead_worker::Config { control, listen, address, cold: false, grace: policy.grace() };
         host.spawn(bulkhead_worker::run(host.clone(), config, key.clone())).detach();
     }
     let host = world.machine(&control).boot();
-    let (cluster, admin) = (cluster.clone(), admin.clone());
+    let (cluster, admin) = (cluster.clone(), admin_key().public().clone());
     let config = bulkhead_control::Config { cluster, listen: control, admin, workers: gateways, policy };
     host.spawn(bulkhead_control::run(host.clone(), config, key)).detach();
 }

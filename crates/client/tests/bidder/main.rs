@@ -1,7 +1,10 @@
 //! A bidder that crashes, loses its disk and is lied to, against real operators in the simulator.
 #![allow(clippy::unwrap_used)]
 
+mod away;
 mod exchange;
+mod pages;
+mod power_cut;
 
 use bulkhead_client::{Client, Config, Error, Fate, Focus, Order};
 use bulkhead_primitives::{OperatorId, Outcome, SecretKey, Signed, codec, merkle};
@@ -30,6 +33,12 @@ fn test<F: Future<Output = ()>>(body: impl FnOnce(Exchange) -> F) {
     Simulation::new(1)
         .time_limit(Duration::from_secs(600))
         .run(|world| async { body(Exchange::open(world).await).await });
+}
+
+fn test_with<F: Future<Output = ()>>(setup: Setup, body: impl FnOnce(Exchange) -> F) {
+    Simulation::new(1)
+        .time_limit(Duration::from_secs(600))
+        .run(|world| async { body(Exchange::set_up(world, setup).await).await });
 }
 
 /// What the only carrier learns when it wins: it is paid the reserve.

@@ -1,0 +1,75 @@
+//! A bidder that is away while the operators renew their seeds and erase the old ones.
+
+use crate::{exchange::*, set_reserves, test, test_with, won};
+use bulkhead_client::{Error, Fate, Focus};
+use bulkhead_primitives::{Epoch, Window};
+use bulkhead_protocol::{admin::Request, bidder::Reply, operator::Policy};
+use serde_json::json;
+use std::{sync::Arc, time::Duration};
+
+fn quick_to_erase() -> Setup {
+    Setup { policy: Policy { old_seeds_s: 1, ..Policy::default() }, ..Setup::default() }
+}
+
+/// The two rounds that are open keep their epoch. The next one has the new seeds.
+async fn renew(exchange: &Exchange, epoch: Epoch) {
+    exchange.admin.survey(&Request::Renew { epoch }, 7, Duration::from_secs(5)).await;
+    exchange.admin.until(7, |status| (status.epoch == epoch).then_some(())).await;
+}
+
+async fn close(exchange: &Exchange, round: u64) {
+    let window = Window { round, ..WINDOW };
+    exchange.admin.close(window).await;
+    exchange.admin.until(7, |status| (status.deployments[0].published >= Some(window)).then_some(())).await;
+}
+
+/// Renews the seeds, and closes rounds from this one on until no operator has any but the new ones.
+async fn erase(exchange: &Exchange, new_epoch: Epoch, first_open_round: u64) {
+    renew(exchange, new_epoch).await;
+    for round in first_open_round..first_open_round + 3 {
+        close(exchange, round).await;
+    }
+    exchange.admin.until(7, |status| (status.seeds == [new_epoch]).then_some(())).await;
+    // The workers hear of it a moment after their control nodes.
+    exchange.world.sleep(Duration::from_secs(1)).await;
+}
+
+#[test]
+fn a_winner_that_is_away_until_the_seeds_are_erased_still_reads_its_award() {
+    test_with(quick_to_erase(), |exchange| async move {
+        set_reserves(&exchange, 500).await;
+        let before = exchange.client(CARRIER).await;
+        assert_eq!(send(&before, offer(0, 400)).await, Fate::Saved);
+        exchange.machine(CARRIER).crash();
+        drop(before);
+
+        erase(&exchange, 1, 0).await;
+        assert_eq!(exchange.results(&exchange.client(CARRIER).await).await, [(0, won(500))]);
+    });
+}
+
+#[test]
+fn a_winner_that_has_lost_its_folder_too_gets_an_error_and_the_public_results() {
+    test_with(quick_to_erase(), |exchange| async move {
+        set_reserves(&exchange, 500).await;
+        let before = exchange.client(CARRIER).await;
+        assert_eq!(send(&before, offer(0, 400)).await, Fate::Saved);
+        exchange.machine(CARRIER).wipe();
+        drop(before);
+
+        erase(&exchange, 1, 0).await;
+        let after = exchange.client(CARRIER).await;
+        assert!(matches!(after.results(WINDOW, &Focus::OWN).await, Err(Error::Expired(WINDOW))));
+        //PARTIAL
+    });
+}
+
+#[test]
+fn public_results_wait_for_no_keys() {
+    test(|exchange| async move {
+        let no_keys: Lie = Arc::new(|_, reply| (!matches!(reply, Reply::PadKeys { .. })).then_some(reply));
+        let shipper = exchange.client_hearing(SHIPPER, no_keys).await;
+        let results = exchange.results(&shipper).await;
+        assert_eq!(results[0], (0, json!([{"winner": null}, null])));
+    });
+}

@@ -1,0 +1,109 @@
+//! However much a bidder is owed, it comes in frames of a bounded size.
+
+use crate::{exchange::*, test_with};
+use bulkhead_client::{Client, Fate, Order};
+use bulkhead_primitives::codec;
+use bulkhead_protocol::bidder::Interest;
+use serde_json::json;
+use std::sync::Arc;
+
+/// A stand-in for the client's own limit, which it would take minutes to exceed here.
+const FRAME_BYTES_MAX: usize = 3 << 20;
+const WORDS: usize = 1024;
+/// Whoever pins up notices decides how large the result is. A notice takes 8 KiB.
+const NOTICE_BOARD: &str = "
+    committee 7 tolerating 2;
+    family Carrier;
+    family Shipper;
+
+    program board(shipper: Shipper, miles: u16) {
+        input notices: [[u64; 1024]] from Carrier | Shipper {read: all, trust: sender};
+        output board to all {trust: nobody} = notices;
+    }
+";
+
+fn notice_board() -> Setup {
+    let auctions = vec![vec![SHIPPER.to_word(), 100]; 8];
+    Setup { source: NOTICE_BOARD, auctions, quota_bytes: 64 << 20, ..Setup::default() }
+}
+
+fn small_frames_only() -> Lie {
+    Arc::new(|_, reply| (codec::encode(&reply).len() <= FRAME_BYTES_MAX).then_some(reply))
+}
+
+async fn pin_up(client: &Client, auction: u32, notices: usize) {
+    let value = Some(json!(vec![u64::MAX; WORDS]));
+    let order = |slot| Order { auction, input: 0, slot, version: None, value: value.clone() };
+    let orders = (0..=u8::MAX).take(notices).map(order).collect();
+    for ticket in client.submit(WINDOW, orders).await.unwrap() {
+        assert_eq!(ticket.verdict().await.unwrap().fate, Fate::Saved);
+    }
+}
+
+/// How many notices the client finds in each of its auctions.
+async fn notices(exchange: &Exchange, client: &Client) -> Vec<usize> {
+    let results = exchange.results(client).await;
+    results.iter().map(|(_, outputs)| outputs[0]["board"].as_array().unwrap().len()).collect()
+}
+
+#[test]
+fn a_rival_that_fills_many_auctions_does_not_cut_a_bidder_off() {
+    test_with(notice_board(), |exchange| async move {
+        let rival = exchange.client(CARRIER).await;
+        for auction in 0..8 {
+            pin_up(&rival, auction, 56).await;
+        }
+        let shipper = exchange.client_hearing(SHIPPER, small_frames_only()).await;
+        assert_eq!(notices(&exchange, &shipper).await, [56; 8]);
+    });
+}
+
+#[test]
+fn one_huge_auction_comes_in_pieces_though_two_operators_spoil_theirs() {
+    test_with(notice_board(), |exchange| async move {
+        pin_up(&exchange.client(CARRIER).await, 1, 256).await;
+        let shipper = exchange.client_hearing(SHIPPER, small_frames_only()).await;
+        pin_up(&shipper, 1, 200).await;
+        assert_eq!(notices(&exchange, &shipper).await, [0, 456, 0, 0, 0, 0, 0, 0]);
+    });
+}
+
+#[test]
+fn a_bidder_that_lost_its_disk_takes_back_more_sheets_than_fit_a_frame() {
+    test_with(notice_board(), |exchange| async move {
+        let before = exchange.client(CARRIER).await;
+        pin_up(&before, 0, 256).await;
+        pin_up(&before, 1, 200).await;
+        let sheets = before.sheets(0).await.unwrap().len();
+        exchange.machine(CARRIER).wipe();
+        drop(before);
+
+        let after = exchange.client_hearing(CARRIER, small_frames_only()).await;
+        after.take_stock(WINDOW).await;
+        after.flush().await.unwrap();
+        assert_eq!(after.sheets(0).await.unwrap().len(), sheets);
+    });
+}
+
+#[test]
+fn a_listing_that_is_larger_than_a_frame_comes_whole() {
+    const WIDE: &str = "
+        committee 7 tolerating 2;
+        family Carrier;
+        family Shipper;
+
+        program wide(shipper: Shipper, route: [u64; 100]) {
+            input offers: [u8] from Carrier {read: all, trust: sender};
+            output owner to all = shipper;
+        }
+    ";
+    let parameters = [vec![SHIPPER.to_word()], vec![u64::MAX; 100]].concat();
+    let setup = Setup { source: WIDE, auctions: vec![parameters; 3_300], ..Setup::default() };
+    test_with(setup, |exchange| async move {
+        exchange.admin.until(7, |status| (status.deployments[0].auctions == 3_300).then_some(())).await;
+        let shipper = exchange.client_hearing(SHIPPER, small_frames_only()).await;
+        for which in [Interest::These((0..3_300).collect()), Interest::NamingMe, Interest::All] {
+            assert_eq!(shipper.auctions(0, which).await.len(), 3_300);
+        }
+    });
+}
