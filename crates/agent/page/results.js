@@ -61,7 +61,7 @@ export class Results {
       this.#proof(last),
     );
     const top = make("div.row", title, turn(round - 1, "Earlier round"), turn(round + 1, "Later round"));
-    if (!last?.proof) return fill(this.#element, top);
+    if (!last) return fill(this.#element, top);
 
     const results = merge(stages);
     const outputs = this.#program.outputs.filter((output) => output.stage <= last.stage);
@@ -72,13 +72,18 @@ export class Results {
     const warning =
       lost.length > 0 &&
       `${count(lost.length, "bid")} of yours not saved, the first in auction ${lost[0].auction}.`;
-    const parts = [top, warning && make("p.card.bad", warning), this.#tiles(results, outputs, byAuction)];
+    const unreadable = stages.flatMap((stage) => stage.auctions).find((result) => result.error);
+    const parts = [
+      top,
+      unreadable && make("p.card.bad", `In auction ${unreadable.auction}, and perhaps others, ${unreadable.error}.`),
+      warning && make("p.card.bad", warning),
+      this.#tiles(results, outputs, byAuction),
+    ];
     fill(this.#element, make("div.stack", parts, make("div.card", this.#listing.element)));
   }
 
   #proof(results) {
     if (!results) return make("p.faint", "The agent has no results of this round.");
-    if (!results.proof) return make("p.bad", "The operators had erased the keys before the agent asked.");
     const { signers, head } = results.proof;
     const words = `✓ Verified on this machine: signed by ${signers.length} operators `;
     return make(

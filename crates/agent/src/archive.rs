@@ -1,6 +1,6 @@
 //! What the agent keeps of windows that are over: plain JSON files, which only their owner can read.
 //!
-//! Operators erase the keys to old private outputs, so these files may be the only copy. None is ever removed.
+//! None is ever removed.
 
 use anyhow::{Context, Result};
 use bulkhead_primitives::{DeploymentId, Window};

@@ -8,7 +8,7 @@ use crate::{
     bids::Bid,
 };
 use anyhow::Result;
-use bulkhead_client::{Ending, Error, Focus, Opened, Progress, Published};
+use bulkhead_client::{Ending, Focus, Opened, Progress, Published};
 use bulkhead_primitives::Window;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -16,14 +16,15 @@ use std::{convert::Infallible, time::Duration};
 use utoipa::ToSchema;
 
 const GLANCE: Duration = Duration::from_millis(50);
+const UNREADABLE: &str =
+    "the private outputs cannot be read: their keys are erased, and this folder has no copy";
 
 /// One stage of one round, verified and decrypted by the agent.
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct Results {
     round: u64,
     stage: u8,
-    /// Null if the agent came so late that the operators had erased the keys. There are then no auctions.
-    proof: Option<Proof>,
+    proof: Proof,
     /// Those in which this party bid, is a parameter or gets an output; or all, with `--all`.
     auctions: Vec<AuctionResult>,
 }
@@ -44,6 +45,8 @@ struct AuctionResult {
     public: Option<Value>,
     /// The outputs that only this party could decrypt, if there are any.
     private: Option<Value>,
+    /// Set if there are private outputs for this party that cannot be decrypted, because the folder lacks the keys.
+    error: Option<String>,
     /// If the auction ended in an abort: whose fault that was.
     guilty: Option<String>,
     /// The bidders who signed two versions of one bid.
@@ -56,22 +59,17 @@ impl Bidder {
         let unarchived = self.archive.latest().map(|window| window.next(self.stages()));
         let mut window = unarchived.into_iter().chain(self.client.first_unread()).fold(open, Window::min);
         loop {
-            let published = match self.client.results(window, focus).await {
-                Err(error @ Error::Expired(_)) => {
-                    tracing::warn!(%error, "some results cannot be read");
-                    None
-                }
-                published => Some(published?),
-            };
+            let published = self.client.readable_results(window, focus).await?;
+            if let Err(error) = published.check_readable() {
+                tracing::error!(%error, "a private result cannot be read");
+            }
             if self.archive.latest() < Some(window) {
-                self.archive.keep_results(window, &self.describe(window, published.as_ref())?).await?;
+                self.archive.keep_results(window, &self.describe(window, &published)?).await?;
             }
             if window.stage + 1 == self.stages() {
                 self.archive_bids(window.round).await?;
             }
-            if let Some(published) = published {
-                self.client.mark_read(&published.head.statement).await?;
-            }
+            self.client.mark_read(&published.head.statement).await?;
             window = window.next(self.stages());
         }
     }
@@ -92,16 +90,12 @@ impl Bidder {
         self.archive.keep_bids(round, &bids).await
     }
 
-    fn describe(
-        &self,
-        Window { round, stage, .. }: Window,
-        published: Option<&Published>,
-    ) -> Result<Results> {
-        let proof = published.map(|Published { head, .. }| Proof {
-            head: head.statement.link().to_string(),
-            signers: head.signatures.iter().map(|(operator, _)| operator.to_string()).collect(),
-        });
-        let opened = published.into_iter().flat_map(|published| &published.results);
+    fn describe(&self, Window { round, stage, .. }: Window, published: &Published) -> Result<Results> {
+        let proof = Proof {
+            head: published.head.statement.link().to_string(),
+            signers: published.head.signatures.iter().map(|(operator, _)| operator.to_string()).collect(),
+        };
+        let opened = published.results.iter();
         let auctions = opened.map(|opened| self.describe_auction(opened)).collect::<Result<_>>()?;
         Ok(Results { round, stage, proof, auctions })
     }
@@ -116,6 +110,7 @@ impl Bidder {
         };
         let parameters = interface.words_to_json(&interface.parameter_shape(), &opened.parameters);
         let named = opened.named.iter().map(|party| interface.party_name(*party)).collect();
-        Ok(AuctionResult { auction: opened.auction, parameters, public, private, guilty, named })
+        let error = if opened.is_unreadable { Some(UNREADABLE.into()) } else { None };
+        Ok(AuctionResult { auction: opened.auction, parameters, public, private, error, guilty, named })
     }
 }

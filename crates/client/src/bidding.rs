@@ -8,17 +8,11 @@ use crate::{
 use bulkhead_engine::{Prepared, Seat};
 use bulkhead_host::Rng;
 use bulkhead_primitives::{AuctionId, Epoch, Shard, Window};
-use bulkhead_protocol::{
-    bidder::{Reply, Request},
-    sheet::{Bid, Header, MAX_SHEET_BYTES, Sheet, SheetId},
-};
+use bulkhead_protocol::sheet::{Bid, Header, MAX_SHEET_BYTES, Sheet, SheetId};
 use bulkhead_sharing::PadKeys;
 use rand::RngExt;
 use serde_json::Value as Json;
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, sync::Arc};
 use tokio::sync::oneshot;
 
 /// More orders than this are signed among the heavy tasks.
@@ -174,28 +168,8 @@ impl Client {
     /// quorum. A cheater may be hiding an unsaved one, to bring it out at the close. So versions also follow the
     /// clock, which puts them above that one; and jump at random, which keeps them off it if the clock was set back.
     async fn recover(&self, shard: Shard, register: &mut Register) {
-        let is_answer =
-            move |reply: &Reply| matches!(reply, Reply::MySheets { shard: of, .. } if *of == shard);
-        let mut inquiry = self.0.board.ask_all(&Request::MySheets { shard }, is_answer);
-        let mut known: BTreeSet<SheetId> =
-            register.in_window(shard.window).map(|(sheet, _)| sheet.id).collect();
-        let mut fresh = Vec::new();
-        for _ in 0..self.committee().quorum() {
-            let (operator, reply) = inquiry.next().await;
-            inquiry.excuse(operator);
-            let Reply::MySheets { sheets, .. } = &*reply else { continue };
-            for sheet in
-                sheets.iter().filter(|it| (it.header.shard, it.header.party) == (shard, self.party()))
-            {
-                let id = sheet.id(self.roster().genesis());
-                if !known.contains(&id) && self.0.key.public().verify(&id, &sheet.signature) {
-                    tracing::info!(path = "sheet-recovered", %shard, "took back a sheet that the disk lacked");
-                    known.insert(id);
-                    let values = vec![None; sheet.header.bids.len()];
-                    fresh.push(Arc::new(Filled { id, sheet: sheet.clone(), values }));
-                }
-            }
-        }
+        let held = register.in_window(shard.window).map(|(sheet, _)| sheet.id).collect();
+        let fresh = self.sheets_at_operators(shard, held).await;
         self.post(shard.window.round, Signing { fresh, orders_by_sheet: BTreeMap::new() }, register);
         let highest =
             register.in_window(shard.window).map(|(it, row)| it.sheet.header.bids[*row].version).max();

@@ -1,17 +1,19 @@
-//! What a bidder keeps on its own disk: one journal for each round.
+//! What a bidder keeps on its own disk: one journal for each round, and one for its pad keys.
 //!
 //! A sheet is synced before it is sent. Otherwise a bidder that crashed would encrypt the same bid again,
-//! and look like an equivocator. Everything else can be had from the operators once more, and is synced
-//! with the next sheet or a little later.
+//! and look like an equivocator. Pad keys are synced before any sheet that uses them, and kept for good, since the
+//! operators erase theirs. Everything else can be had from the operators once more, and is synced with the next
+//! sheet or a little later.
 
 use crate::courier::Fate;
 use bulkhead_host::{DiskError, Host, Journal};
-use bulkhead_primitives::{DeploymentId, Digest, Party, codec};
+use bulkhead_primitives::{DeploymentId, Digest, Epoch, Party, codec};
 use bulkhead_protocol::{
     receipt::Receipt,
     results::Head,
     sheet::{Sheet, SheetId},
 };
+use bulkhead_sharing::PadKeys;
 use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -49,12 +51,27 @@ pub struct Filled {
 pub(crate) struct Shelf {
     host: Host,
     prefix: String,
+    keys_journal: String,
 }
 
 impl Shelf {
     pub fn new(host: Host, genesis: &Digest, deployment: DeploymentId, party: Party) -> Self {
         let cluster = &genesis.to_string()[..16];
-        Self { host, prefix: format!("bids-{cluster}-d{deployment}-p{}-r", party.to_word()) }
+        let owner = format!("{cluster}-d{deployment}-p{}", party.to_word());
+        Self { host, prefix: format!("bids-{owner}-r"), keys_journal: format!("keys-{owner}") }
+    }
+
+    /// The pad keys of every epoch that this party has ever fetched them for.
+    pub async fn pad_keys(&self) -> Result<BTreeMap<Epoch, Arc<PadKeys>>, DiskError> {
+        let (_, records) = self.host.open_journal(&self.keys_journal).await?;
+        let keys: Result<_, _> = records.iter().map(|record| codec::decode(record)).collect();
+        keys.map_err(|error| DiskError { journal: self.keys_journal.clone(), reason: error.to_string() })
+    }
+
+    async fn keep_pad_keys(&self, epoch: Epoch, keys: &PadKeys) -> Result<(), DiskError> {
+        let (mut journal, _) = self.host.open_journal(&self.keys_journal).await?;
+        journal.append(codec::encode(&(epoch, keys)));
+        journal.sync().await
     }
 
     pub async fn rounds(&self) -> Result<BTreeSet<u64>, DiskError> {
@@ -80,6 +97,8 @@ pub(crate) enum Errand {
     /// Makes a round's journal ahead of its first note.
     Open(u64),
     Note(u64, Note),
+    /// These are durable before any later errand is begun.
+    PadKeys(Epoch, Arc<PadKeys>),
     /// Runs once everything before it is durable, and never if the disk fails.
     Sync(Then),
     /// Closes the journals before this round, and destroys those before `destroy_before`.
@@ -122,6 +141,7 @@ impl Scribe {
                         self.journal(round).await?.append(codec::encode(&note));
                         self.unsynced.insert(round);
                     }
+                    Errand::PadKeys(epoch, keys) => self.shelf.keep_pad_keys(epoch, &keys).await?,
                     Errand::Sync(then) => waiting.push(then),
                     Errand::Shelve { before, destroy_before } => self.shelve(before, destroy_before).await?,
                 }

@@ -2,13 +2,22 @@
 
 use crate::{
     Client, Error,
+    diary::Errand,
     switchboard::{Answers, Inquiry, repeated},
 };
 use bulkhead_host::Host;
 use bulkhead_primitives::{AuctionId, Committee, Epoch, codec};
-use bulkhead_protocol::bidder::{Calendar, Interest, Reply, Request, Welcome};
+use bulkhead_protocol::{
+    bidder::{Calendar, Interest, Reply, Request, Welcome},
+    page::listing_page_length,
+};
 use bulkhead_sharing::{HeldPadKeys, PadKeys};
-use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, btree_map::Entry},
+    ops::RangeInclusive,
+    sync::Arc,
+    time::Duration,
+};
 
 /// How long a quorum may deny a thing before the user is told. Honest operators that are behind in the log
 /// deny what is true, so this is advice and never a verdict: asking again is always safe.
@@ -65,6 +74,28 @@ impl Client {
     /// The auctions that are listed so far, once the round takes bids. Auctions that are asked for by number
     /// are waited for a little, and left out if they are not listed by then.
     pub async fn auctions(&self, round: u64, which: Interest) -> Listing {
+        let page_length = listing_page_length(&self.program().form);
+        let mut listing = Listing::new();
+        if let Interest::These(wanted) = &which
+            && wanted.len() > page_length
+        {
+            for some in wanted.chunks(page_length) {
+                listing.extend(self.listing_page(round, Interest::These(some.to_vec()), 0).await);
+            }
+            return listing;
+        }
+        loop {
+            let from = listing.last_key_value().map_or(0, |(last, _)| last + 1);
+            let page = self.listing_page(round, which.clone(), from).await;
+            let is_last = page.len() < page_length || matches!(which, Interest::These(_));
+            listing.extend(page);
+            if is_last {
+                return listing;
+            }
+        }
+    }
+
+    async fn listing_page(&self, round: u64, which: Interest, from: AuctionId) -> Listing {
         let (committee, host) = (self.committee(), &self.0.host);
         let mut give_up = None;
         let judge = |answers: &Answers<Reply>| {
@@ -77,9 +108,14 @@ impl Client {
             };
             is_done.then_some((epoch, listing))
         };
-        let question = (round, which.clone());
-        let is_answer = move |reply: &Reply| matches!(reply, Reply::Auctions { round, which, .. } if (*round, which) == (question.0, &question.1));
-        let request = Request::Auctions { round, which: which.clone() };
+        let question = (round, which.clone(), from);
+        let is_answer = move |reply: &Reply| match reply {
+            Reply::Auctions { round, which, from, .. } => {
+                (*round, which, *from) == (question.0, &question.1, question.2)
+            }
+            _ => false,
+        };
+        let request = Request::Auctions { round, which: which.clone(), from };
         let (epoch, listing) =
             self.0.board.ask_all(&request, is_answer).pausing(LISTING_PAUSES).until(judge).await;
         let mut known = self.0.listings.lock();
@@ -111,7 +147,7 @@ impl Client {
         }
     }
 
-    /// Fetched once an epoch, and kept in memory only. `None` if a quorum say that the epoch's seeds are gone.
+    /// Fetched once an epoch, and kept on disk for good. `None` if a quorum say that the epoch's seeds are gone.
     pub(crate) async fn pad_keys(&self, epoch: Epoch) -> Option<Arc<PadKeys>> {
         if let Some(keys) = self.0.pad_keys.lock().get(&epoch) {
             return Some(keys.clone());
@@ -132,8 +168,17 @@ impl Client {
         let is_answer =
             move |reply: &Reply| matches!(reply, Reply::PadKeys { epoch: of, .. } if *of == epoch);
         let keys = Arc::new(self.0.board.ask_all(&Request::PadKeys { epoch }, is_answer).until(judge).await?);
-        self.0.pad_keys.lock().insert(epoch, keys.clone());
+        self.keep_pad_keys(epoch, &keys);
         Some(keys)
+    }
+
+    /// The keys are on their way to the disk before anyone can use them. So they get there ahead of any sheet
+    /// under them, and whoever has a saved bid can still decrypt its results when the seeds are long gone.
+    fn keep_pad_keys(&self, epoch: Epoch, keys: &Arc<PadKeys>) {
+        if let Entry::Vacant(entry) = self.0.pad_keys.lock().entry(epoch) {
+            self.0.scribe.send(Errand::PadKeys(epoch, keys.clone())).ok();
+            entry.insert(keys.clone());
+        }
     }
 }
 

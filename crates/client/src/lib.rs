@@ -13,9 +13,13 @@ mod admin;
 mod bidding;
 mod courier;
 mod diary;
+mod download;
 mod facts;
 mod line;
 mod observer;
+mod opener;
+mod own_sheets;
+mod probe;
 mod record;
 mod results;
 mod switchboard;
@@ -44,6 +48,7 @@ use diary::{Errand, Note, Scribe, Shelf};
 use line::Line;
 use observer::Reporter;
 use parking_lot::Mutex;
+use probe::{Prober, Silence};
 use std::{collections::BTreeMap, sync::Arc};
 use switchboard::Switchboard;
 use tokio::sync::{mpsc, oneshot};
@@ -83,7 +88,7 @@ pub enum Error {
     Orders(Vec<(usize, String)>),
     #[error("the operators have certified two histories at {0}; more of them cheat than the protocol allows")]
     Fork(Window),
-    #[error("round {} is so old that the operators have erased the keys to it", .0.round)]
+    #[error("the operators have erased the keys to round {}, and this folder has no copy of them", .0.round)]
     Expired(Window),
     #[error(transparent)]
     Disk(#[from] DiskError),
@@ -109,6 +114,7 @@ struct Shared {
     register: Arc<tokio::sync::Mutex<Register>>,
     listings: Mutex<BTreeMap<u64, (Epoch, Listing)>>,
     pad_keys: Mutex<BTreeMap<Epoch, Arc<PadKeys>>>,
+    download_room: download::Room,
     /// The last head that was marked as read.
     read: Mutex<Option<Head>>,
     first_round: Option<u64>,
@@ -123,7 +129,9 @@ impl Client {
         let hello = Request::Hello { deployment: config.deployment.clone() };
         let greeting = board.ask_all(&hello, |reply| matches!(reply, Reply::Welcome(_) | Reply::Unknown));
         let (newsdesk, news) = mpsc::channel(NEWS_QUEUE);
-        let mut tasks = open_lines(&host, &config, &hello, &board, &newsdesk);
+        let silence = Arc::new(Silence::default());
+        let mut tasks = open_lines(&host, &config, &hello, &board, &newsdesk, &silence);
+        tasks.push(host.spawn(Prober { host: host.clone(), committee, board: board.clone(), silence }.run()));
 
         let welcome = facts::welcome(&host, committee, greeting).await?;
         let roster = welcome.genesis.roster().filter(|roster| roster.keys() == config.cluster.keys());
@@ -137,6 +145,7 @@ impl Client {
             Courier::new(host.clone(), roster.clone(), board.clone(), to_scribe.clone(), reporter.clone());
         let mut register = Register::new(host.rng());
         let shelf = Shelf::new(host.clone(), roster.genesis(), welcome.deployment, welcome.party);
+        let pad_keys = shelf.pad_keys().await?;
         let (scribe, read) = recall(shelf, welcome.program.form.stages, &mut register, &mut courier).await?;
         let first_round = scribe.first_round();
         tasks.push(host.spawn(courier.run(commands, news)));
@@ -158,7 +167,8 @@ impl Client {
             courier: to_courier,
             register: Arc::new(register.into()),
             listings: Mutex::default(),
-            pad_keys: Mutex::default(),
+            pad_keys: Mutex::new(pad_keys),
+            download_room: download::Room::new(committee),
             read: Mutex::new(read),
             first_round,
             _tasks: tasks,
@@ -215,6 +225,7 @@ fn open_lines(
     hello: &Request,
     board: &Arc<Switchboard<Reply>>,
     courier: &mpsc::Sender<(OperatorId, News)>,
+    silence: &Arc<Silence>,
 ) -> Vec<Task> {
     let open = |(number, contact)| {
         let line = Line {
@@ -225,6 +236,7 @@ fn open_lines(
             hello: codec::encode(hello),
             board: board.clone(),
             courier: courier.clone(),
+            silence: silence.clone(),
         };
         host.spawn(line.run())
     };

@@ -1,6 +1,9 @@
 //! The bidder's one connection to one operator, through whichever of its gateways works.
+//!
+//! A line is patient, unless the prober finds its operator silent while a quorum is lacking. It then does not wait
+//! for TCP, which backs off for many seconds after an outage, but dials afresh every second.
 
-use crate::{courier::News, switchboard::Switchboard};
+use crate::{courier::News, probe::Silence, switchboard::Switchboard};
 use bulkhead_host::{Host, Limits, Link, LinkKind};
 use bulkhead_primitives::{OperatorId, SecretKey, codec};
 use bulkhead_protocol::{
@@ -16,6 +19,8 @@ const LIMITS: Limits = Limits { kind: LinkKind::Bidder, frame_bytes: 64 << 20, q
 const PAUSE_MIN: Duration = Duration::from_millis(50);
 const PAUSE_MAX: Duration = Duration::from_secs(2);
 const CONNECT_PATIENCE: Duration = Duration::from_secs(15);
+/// The longest that an eager line waits before it tries again.
+const EAGER_PAUSE: Duration = Duration::from_secs(1);
 /// A gateway that owes an answer and has been silent for this long is asked for a sign of life.
 const SILENCE: Duration = Duration::from_secs(4);
 /// One that owes nothing is left alone for so many silences. Thousands of bidders may share it.
@@ -31,6 +36,7 @@ pub(crate) struct Line {
     pub hello: Bytes,
     pub board: Arc<Switchboard<Reply>>,
     pub courier: mpsc::Sender<(OperatorId, News)>,
+    pub silence: Arc<Silence>,
 }
 
 impl Line {
@@ -40,19 +46,99 @@ impl Line {
         // Bidders start at different gateways, which spreads them over the operator's workers.
         let first = random.random_range(0..gateways.len().max(1));
         let mut pause = PAUSE_MIN;
-        for address in gateways.iter().cycle().skip(first) {
+        let mut addresses = gateways.iter().map(String::as_str).cycle().skip(first);
+        loop {
             let start = self.host.now();
-            let connecting = self.host.connect(address, &self.key, &self.contact.key, LIMITS);
-            if let Some(Ok(link)) = self.host.timeout(CONNECT_PATIENCE, connecting).await {
-                self.converse(link).await;
-                self.board.disconnected(self.operator);
+            if let Some((address, link)) = self.connect(&mut addresses).await {
+                self.stay_with(address, link).await;
                 tracing::debug!(operator = %self.operator, address, "lost a gateway");
                 if self.host.now().since(start) > PAUSE_MAX {
                     pause = PAUSE_MIN;
                 }
             }
-            self.host.sleep(random.random_range(pause / 2..=pause)).await;
+            self.host.sleep(self.shortened(random.random_range(pause / 2..=pause))).await;
             pause = PAUSE_MAX.min(pause * 3 / 2);
+        }
+    }
+
+    fn shortened(&self, pause: Duration) -> Duration {
+        if self.silence.includes(self.operator) { pause.min(EAGER_PAUSE) } else { pause }
+    }
+
+    /// Tries the next address. While the line is eager, it tries later ones beside it, each for a moment. The first
+    /// attempt is not cut short, since a slow handshake may be all that the network allows.
+    async fn connect<'a>(
+        &self,
+        addresses: &mut (impl Iterator<Item = &'a str> + Send),
+    ) -> Option<(&'a str, Link)> {
+        let dial = |address: &'a str, patience| async move {
+            let connecting = self.host.connect(address, &self.key, &self.contact.key, LIMITS);
+            let link = self.host.timeout(patience, connecting).await?.ok()?;
+            Some((address, link))
+        };
+        let patient = dial(addresses.next()?, CONNECT_PATIENCE);
+        let eager = async {
+            let mut pause = self.host.sleep(EAGER_PAUSE);
+            loop {
+                pause.await;
+                self.silence.of(self.operator).await;
+                pause = self.host.sleep(EAGER_PAUSE);
+                if let Some(connected) = dial(addresses.next()?, EAGER_PAUSE).await {
+                    return Some(connected);
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            connected = patient => connected,
+            connected = eager => connected,
+        }
+    }
+
+    /// Talks to one gateway until it is lost, on a new link whenever the old one turns out to be dead.
+    async fn stay_with(&self, address: &str, mut link: Link) {
+        loop {
+            let replacement = tokio::select! {
+                biased;
+                _ = self.converse(link) => None,
+                replacement = self.replacement(address) => Some(replacement),
+            };
+            self.board.disconnected(self.operator);
+            let Some(replacement) = replacement else { return };
+            tracing::info!(path = "dead-link-replaced", operator = %self.operator, "a gateway has forgotten our link");
+            link = replacement;
+        }
+    }
+
+    /// Waits for a new link on which the gateway says that it has no other. A link that is only slow is thus
+    /// never given up here, nor is the work that is queued on it.
+    async fn replacement(&self, address: &str) -> Link {
+        loop {
+            self.silence.of(self.operator).await;
+            let pause = self.host.sleep(EAGER_PAUSE);
+            if let Some((_, mut link)) = self.connect(&mut std::iter::repeat(address)).await {
+                match self.host.timeout(CONNECT_PATIENCE, self.count_links(&mut link)).await.flatten() {
+                    Some(1) => return link,
+                    Some(_) => {
+                        // The gateway is there, and busy. More handshakes would not help it.
+                        drop(link);
+                        self.host.sleep(SILENCE).await;
+                    }
+                    None => {}
+                }
+            }
+            pause.await;
+        }
+    }
+
+    async fn count_links(&self, link: &mut Link) -> Option<u32> {
+        self.greet(link).await?;
+        link.sender.send(codec::encode(&Request::Links));
+        loop {
+            match decode(&link.receiver.recv().await?)? {
+                Reply::Links(count) => return Some(count),
+                reply => self.dispatch(reply).await?,
+            }
         }
     }
 
@@ -105,7 +191,7 @@ impl Line {
                     }
                 }
             };
-            if let Some(outcome) = self.host.timeout(pause, welcomed).await {
+            if let Some(outcome) = self.host.timeout(self.shortened(pause), welcomed).await {
                 return outcome;
             }
             pause = PAUSE_MAX.min(pause * 2);
@@ -141,7 +227,8 @@ mod tests {
 
     /// A list of so many auctions without parameters, which take two bytes each on the wire and 32 in memory.
     fn listing(auctions: usize) -> Vec<u8> {
-        let empty = Reply::Auctions { round: 0, which: Interest::All, epoch: 0, auctions: Vec::new() };
+        let empty =
+            Reply::Auctions { round: 0, which: Interest::All, from: 0, epoch: 0, auctions: Vec::new() };
         let mut frame = codec::encode(&empty).to_vec();
         frame.pop();
         frame.extend(codec::encode(&auctions));

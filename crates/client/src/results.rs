@@ -5,39 +5,27 @@
 //! their excerpts, or t + 1 have not. It checks and opens the first excerpt while the others are on their way,
 //! and those cost nothing unless they bring news.
 //!
-//! Of a large excerpt each operator sends only the table of contents, and the bidder fetches it from one.
+//! Of a large excerpt each operator sends only the table of contents, and the bidder fetches it in pages.
 
 use crate::{
     Client, Error,
     courier::Command,
     diary::{Errand, Note},
-    observer::Event,
+    download::Download,
+    opener::Opener,
 };
-use bulkhead_engine::Seat;
-use bulkhead_primitives::{AuctionId, Certificate, Digest, OperatorId, Outcome, Party, Shard, Time, Window};
+use bulkhead_primitives::{AuctionId, Certificate, Digest, OperatorId, Party, Shard, Window};
 use bulkhead_protocol::{
     bidder::{Interest, Reply, Request},
-    results::{AuctionResult, Cleared, Excerpt, Head, Publication},
+    results::{Cleared, Excerpt, Head},
 };
-use bulkhead_sharing::PadKeys;
 use futures::future::try_join_all;
-use parking_lot::Mutex;
-use rand::RngExt;
 use serde_json::{Map, Value as Json};
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    ops::RangeInclusive,
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc, time::Duration};
 
-/// So many results are opened by one heavy task. Fewer are opened on the spot.
-const CHUNK: usize = 128;
-/// An operator remembers who is watching, so there is seldom a need to say it again.
+/// An operator remembers who is watching, so there is seldom a need to say it again. The prober says it
+/// sooner once the window has closed.
 const WATCH_PAUSES: RangeInclusive<Duration> = Duration::from_millis(250)..=Duration::from_secs(64);
-const FETCH_PAUSES: RangeInclusive<Duration> = Duration::from_secs(4)..=Duration::from_secs(16);
-/// How long one operator has to send a large excerpt before another is asked as well.
-const HEDGE: Duration = Duration::from_millis(750);
 
 /// What to fetch besides the auctions in which this party bid, is a parameter or gets an output.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -61,6 +49,16 @@ pub struct Published {
     pub results: Vec<Opened>,
 }
 
+impl Published {
+    /// Fails if a private output could not be decrypted.
+    pub fn check_readable(&self) -> Result<(), Error> {
+        if self.results.iter().any(|result| result.is_unreadable) {
+            return Err(Error::Expired(self.head.statement.window));
+        }
+        Ok(())
+    }
+}
+
 /// One auction's result, verified and decrypted.
 #[derive(Clone, PartialEq, Eq)]
 pub struct Opened {
@@ -69,6 +67,9 @@ pub struct Opened {
     pub ending: Ending,
     /// The bidders who provably cheated in it.
     pub named: Vec<Party>,
+    /// It has a private output for this party, to which there are no keys any more. Only
+    /// [`Client::readable_results`] ever gives such a result.
+    pub is_unreadable: bool,
 }
 
 #[derive(Clone, PartialEq, Eq)]
@@ -83,21 +84,19 @@ pub enum Ending {
     },
 }
 
-/// What it takes to open one window's results.
-struct Opener {
-    client: Client,
-    window: Window,
-    pad_keys: Option<Arc<PadKeys>>,
-    /// The head whose signatures have been checked.
-    head: Mutex<Option<Certificate<Head>>>,
-}
-
 impl Client {
     /// Waits for a window to be published. Call it early, so that the operators need not be asked afterwards.
     pub async fn results(&self, window: Window, focus: &Focus) -> Result<Published, Error> {
+        let published = self.readable_results(window, focus).await?;
+        published.check_readable()?;
+        Ok(published)
+    }
+
+    /// As [`Self::results`], but gives all the rest even if a private output cannot be decrypted. The caller must
+    /// look at [`Opened::is_unreadable`], or it will take a lost award for none.
+    pub async fn readable_results(&self, window: Window, focus: &Focus) -> Result<Published, Error> {
         let (epoch, _) = self.listing(window.round, &[]).await;
-        let pad_keys = self.pad_keys(epoch).await;
-        let opener = Arc::new(Opener { client: self.clone(), window, pad_keys, head: Mutex::new(None) });
+        let opener = Arc::new(Opener::new(self.clone(), window, epoch));
         let mut indices = focus.shards.clone().unwrap_or_else(|| (0..self.program().shards).collect());
         if indices.is_empty() {
             // Any shard shows the head.
@@ -108,17 +107,14 @@ impl Client {
             if let Interest::These(auctions) = &mut also {
                 auctions.retain(|auction| self.program().shard_of(*auction) == index);
             }
-            let (opener, (cleared, opened, answers)) = (opener.clone(), Default::default());
-            self.0
-                .host
-                .spawn(Gathering { opener, shard: window.shard(index), also, cleared, opened, answers }.run())
+            self.0.host.spawn(Gathering::new(opener.clone(), window.shard(index), also).run())
         };
         let gathered = try_join_all(indices.into_iter().map(gather)).await?;
 
         let (shards, results): (Vec<_>, Vec<_>) = gathered.into_iter().unzip();
         let mut results: Vec<Opened> = results.into_iter().flat_map(BTreeMap::into_values).collect();
         results.sort_by_key(|result| result.auction);
-        let head = opener.head.lock().clone().ok_or(Error::Stopped)?;
+        let head = opener.head().ok_or(Error::Stopped)?;
         self.check_chain(&head.statement)?;
         Ok(Published { head, shards, results })
     }
@@ -157,6 +153,9 @@ impl Client {
     }
 }
 
+/// Auctions in rising order, each with the size of its result.
+type Contents = Vec<(AuctionId, u64)>;
+
 /// What has been heard of one shard.
 struct Gathering {
     opener: Arc<Opener>,
@@ -164,118 +163,117 @@ struct Gathering {
     also: Interest,
     cleared: Option<Cleared>,
     opened: BTreeMap<AuctionId, Opened>,
-    answers: BTreeMap<OperatorId, Answer>,
-}
-
-struct Answer {
-    /// The auctions that the operator says concern us, rising.
-    listed: Vec<AuctionId>,
-    /// Whether we have the results of them all.
-    is_met: bool,
+    /// What each operator says concerns us.
+    answers: BTreeMap<OperatorId, Contents>,
 }
 
 impl Gathering {
+    fn new(opener: Arc<Opener>, shard: Shard, also: Interest) -> Self {
+        Self { opener, shard, also, cleared: None, opened: BTreeMap::new(), answers: BTreeMap::new() }
+    }
+
     async fn run(mut self) -> Result<(Cleared, BTreeMap<AuctionId, Opened>), Error> {
-        let (client, shard) = (self.opener.client.clone(), self.shard);
-        let (host, witnesses) = (&client.0.host, client.committee().witnesses());
+        let client = self.opener.client.clone();
+        let shard = self.shard;
         let is_answer = move |reply: &Reply| match reply {
             Reply::Results(excerpt) => excerpt.publication.cleared.shard == shard,
             reply => matches!(reply, Reply::Contents { shard: of, .. } if *of == shard),
         };
-        let request = |whole| Request::Watch { shard, also: self.also.clone(), whole };
-        let mut watch = client.0.board.ask_all(&request(false), is_answer).pausing(WATCH_PAUSES);
-        let mut fetch = client.0.board.ask([], &request(true), is_answer).pausing(FETCH_PAUSES);
-        let (mut tried, mut try_next) = (BTreeSet::new(), Time::default());
-        loop {
-            let untried = |(operator, answer): &(_, &Answer)| !answer.is_met && !tried.contains(*operator);
-            let untried: Vec<OperatorId> =
-                self.answers.iter().filter(untried).map(|(operator, _)| *operator).collect();
-            let may_fetch = self.answers.len() >= witnesses && !untried.is_empty();
-            let (operator, reply) = tokio::select! {
-                biased;
-                answer = fetch.next() => answer,
-                answer = watch.next() => answer,
-                () = host.sleep_until(try_next), if may_fetch => {
-                    // By chance, or all bidders would turn to the quickest operator.
-                    let operator = untried[host.rng().random_range(0..untried.len())];
-                    fetch.include(operator);
-                    tried.insert(operator);
-                    try_next = host.now() + HEDGE;
-                    continue;
-                }
-            };
+        let request = Request::Watch { shard, also: self.also.clone() };
+        let mut watch =
+            client.0.board.ask_all(&request, is_answer).pausing(WATCH_PAUSES).due_after(shard.window);
+        let contents = loop {
+            let (operator, reply) = watch.next().await;
             if self.hear(operator, &reply).await? {
                 watch.excuse(operator);
                 watch.hurry();
             }
-            if let Some(strays) = self.strays(witnesses)
-                && let Some(cleared) = self.cleared.take()
-            {
-                strays.iter().for_each(|stray| drop(self.opened.remove(stray)));
+            if let Some(contents) = agreed_contents(&self.answers, client.committee().witnesses()) {
+                break contents;
+            }
+        };
+
+        let missing = contents.iter().filter(|(auction, _)| !self.opened.contains_key(auction));
+        let mut download = Download::new(self.opener.clone(), shard, missing.copied());
+        loop {
+            let is_whole = self.opened.len() >= contents.len()
+                && contents.iter().all(|(auction, _)| self.opened.contains_key(auction));
+            if is_whole && let Some(cleared) = self.cleared.take() {
+                // A cheater may have shown us true results that do not concern us.
+                self.opened
+                    .retain(|auction, _| contents.binary_search_by_key(auction, |entry| entry.0).is_ok());
                 return Ok((cleared, self.opened));
             }
-        }
-    }
-
-    /// The results that we were shown and that do not concern us. `None` until the answers leave no doubt.
-    fn strays(&self, witnesses: usize) -> Option<Vec<AuctionId>> {
-        let met: Vec<_> = self.answers.values().filter(|answer| answer.is_met).collect();
-        let mut strays = (met.len() >= witnesses).then(Vec::new)?;
-        for auction in self.opened.keys() {
-            let listing = met.iter().filter(|answer| answer.listed.binary_search(auction).is_ok()).count();
-            if listing < witnesses {
-                (met.len() - listing >= witnesses).then(|| strays.push(*auction))?;
+            // An operator that has answered is up and has the results. An excerpt may still be on its way.
+            let sources: Vec<OperatorId> = self.answers.keys().copied().collect();
+            tokio::select! {
+                biased;
+                page = download.next(&sources) => {
+                    let (cleared, opened) = page?;
+                    self.keep(cleared, opened);
+                }
+                (operator, reply) = watch.next() => {
+                    if self.hear(operator, &reply).await? {
+                        watch.excuse(operator);
+                    }
+                }
             }
         }
-        Some(strays)
     }
 
     /// False if the reply is of no use.
-    async fn hear(&mut self, operator: OperatorId, reply: &Arc<Reply>) -> Result<bool, Error> {
-        let mut listed = match &**reply {
+    async fn hear(&mut self, operator: OperatorId, reply: &Reply) -> Result<bool, Error> {
+        let contents = match reply {
             Reply::Contents { listed, auctions, .. } if self.covers(*listed, auctions) => auctions.clone(),
-            Reply::Results(excerpt) if self.take(operator, excerpt, reply).await? => {
-                excerpt.results.iter().map(|result| result.auction).collect()
+            Reply::Results(excerpt) => {
+                let shown = excerpt.results.iter().map(|result| (result.auction, result.size_bytes()));
+                let shown: Contents = shown.collect();
+                if !self.take(operator, excerpt, &shown).await? {
+                    return Ok(false);
+                }
+                shown
             }
             _ => return Ok(false),
         };
-        listed.sort_unstable();
-        self.answers.insert(operator, Answer { listed, is_met: false });
-        for answer in self.answers.values_mut().filter(|answer| !answer.is_met) {
-            answer.is_met = answer.listed.iter().all(|auction| self.opened.contains_key(auction));
-        }
+        self.answers.insert(operator, contents);
         Ok(true)
     }
 
-    /// Opens whatever is new in an excerpt, which is that of `reply`. False if it is not valid.
+    /// Opens whatever is new in an excerpt. False if it is not valid.
     async fn take(
         &mut self,
         operator: OperatorId,
         excerpt: &Excerpt,
-        reply: &Arc<Reply>,
+        shown: &Contents,
     ) -> Result<bool, Error> {
-        let Publication { head, cleared, .. } = &excerpt.publication;
-        let shown: Vec<_> = excerpt.results.iter().map(|result| result.auction).collect();
-        let news: Vec<_> =
-            (0..shown.len()).filter(|place| !self.opened.contains_key(&shown[*place])).collect();
+        let cleared = &excerpt.publication.cleared;
+        let news = excerpt.results.iter().filter(|result| !self.opened.contains_key(&result.auction));
+        let news: Vec<_> = news.cloned().collect();
         let repeats = news.is_empty() && self.cleared.as_ref() == Some(cleared);
-        let valid =
-            self.covers(head.statement.auctions, &shown) && (repeats || self.opener.verify(excerpt)?);
-        let (shard, head, results) = (self.shard, head.statement.link(), shown.len());
-        self.opener.client.0.reporter.report(|| Event::Excerpt { operator, shard, head, results, valid });
+        let listed = excerpt.publication.head.statement.auctions;
+        let valid = self.covers(listed, shown) && (repeats || self.opener.verify(excerpt)?);
+        self.opener.report(operator, excerpt, valid);
         if valid {
-            self.cleared = Some(cleared.clone());
-            let opened = self.opener.open_all(reply, &news).await?;
-            self.opened.extend(opened.into_iter().map(|result| (result.auction, result)));
+            let opened = self.opener.open_all(news).await?;
+            self.keep(cleared.clone(), opened);
         }
         Ok(valid)
     }
 
+    fn keep(&mut self, cleared: Cleared, opened: Vec<Opened>) {
+        self.cleared = Some(cleared);
+        self.opened.extend(opened.into_iter().map(|result| (result.auction, result)));
+    }
+
     /// Whether an answer has all that was asked for by name, in a window of so many auctions. If not, it may be
     /// to an earlier question.
-    fn covers(&self, listed: u32, shown: &[AuctionId]) -> bool {
+    fn covers(&self, listed: u32, shown: &Contents) -> bool {
+        // An operator that names an auction twice must not count twice.
+        if !shown.is_sorted_by(|earlier, later| earlier.0 < later.0) {
+            return false;
+        }
         let (program, index) = (self.opener.client.program(), self.shard.index);
-        let has = |auction| shown.binary_search(&auction).is_ok();
+        let has = |auction| shown.binary_search_by_key(&auction, |entry| entry.0).is_ok();
         match &self.also {
             Interest::All => (index.into()..listed).step_by(program.shards.into()).all(has),
             Interest::NamingMe => true,
@@ -286,60 +284,24 @@ impl Gathering {
     }
 }
 
-impl Opener {
-    fn verify(&self, excerpt: &Excerpt) -> Result<bool, Error> {
-        let shown = &excerpt.publication.head;
-        let mut known = self.head.lock();
-        if known.as_ref().is_none_or(|head| head.statement != shown.statement) {
-            if shown.statement.window != self.window || !shown.verify(self.client.roster()) {
-                return Ok(false);
-            }
-            if known.replace(shown.clone()).is_some() {
-                return Err(Error::Fork(self.window));
-            }
-            self.client.0.courier.send(Command::Published(self.window)).ok();
+/// The auctions that concern us, with their true sizes. `None` until the answers leave no doubt.
+fn agreed_contents(answers: &BTreeMap<OperatorId, Contents>, witnesses: usize) -> Option<Contents> {
+    if answers.len() < witnesses {
+        return None;
+    }
+    let mut claims: Vec<_> = answers.values().flatten().collect();
+    claims.sort();
+    let mut contents = Contents::new();
+    for same in claims.chunk_by(|one, other| one == other) {
+        let listed_by = same.len();
+        let omitted_by = answers.len() - listed_by;
+        if listed_by >= witnesses {
+            // An honest operator says that it is ours, and how large it is.
+            contents.push(*same[0]);
+        } else if omitted_by < witnesses {
+            // The cheaters could be on either side, so wait for more answers.
+            return None;
         }
-        drop(known);
-        Ok(excerpt.is_covered(self.client.program().shards))
     }
-
-    async fn open_all(self: &Arc<Self>, reply: &Arc<Reply>, places: &[usize]) -> Result<Vec<Opened>, Error> {
-        let client = &self.client;
-        let job = |places: &[usize]| {
-            let (opener, reply, places) = (self.clone(), reply.clone(), places.to_vec());
-            move || -> Result<Vec<Opened>, Error> {
-                let Reply::Results(excerpt) = &*reply else { return Ok(Vec::new()) };
-                places.into_iter().map(|place| opener.open(&excerpt.results[place])).collect()
-            }
-        };
-        if places.len() <= CHUNK {
-            return job(places)();
-        }
-        let chunks =
-            try_join_all(places.chunks(CHUNK).map(|chunk| client.0.host.compute(job(chunk)))).await?;
-        Ok(chunks.into_iter().flatten().collect())
-    }
-
-    fn open(&self, result: &AuctionResult) -> Result<Opened, Error> {
-        let AuctionResult { auction, parameters, outcome, named } = result;
-        let seat = Seat { window: self.window, auction: *auction, parameters, party: self.client.party() };
-        let ending = match outcome {
-            Outcome::Abort { guilty } => Ending::Abort { guilty: *guilty },
-            Outcome::Result { public, private } => {
-                let decrypt = |(_, ciphertext): &(Party, Vec<u8>)| {
-                    let mut bytes = ciphertext.clone();
-                    let pad_keys = self.pad_keys.as_ref().ok_or(Error::Expired(self.window))?;
-                    pad_keys.open_output(self.window, *auction, &mut bytes);
-                    self.client
-                        .engine()
-                        .finish(&seat, &bytes)
-                        .map_err(|error| Error::Program(error.to_string()))
-                };
-                let mine = private.iter().find(|(recipient, _)| *recipient == seat.party);
-                let private = mine.map(decrypt).transpose()?;
-                Ending::Result { public: public.clone(), private }
-            }
-        };
-        Ok(Opened { auction: *auction, parameters: parameters.clone(), ending, named: named.clone() })
-    }
+    Some(contents)
 }

@@ -4,7 +4,7 @@
 //! Each operator has room for one answer that has not been read, so no operator can crowd out another.
 
 use bulkhead_host::{Host, Rng, Sender, backend::Sleep};
-use bulkhead_primitives::{Committee, OperatorId, codec};
+use bulkhead_primitives::{Committee, OperatorId, Window, codec};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rand::RngExt;
@@ -31,6 +31,8 @@ struct State<Reply> {
     asked: u64,
     /// How many frames have been sent that are not questions.
     sent: u64,
+    /// How many of the questions were probes.
+    probes: u64,
     random: Rng,
 }
 
@@ -42,6 +44,8 @@ struct Question<Reply> {
     /// Oldest first.
     unread: Vec<(OperatorId, Arc<Reply>)>,
     has_reconnected: bool,
+    /// An answer is due once this window has closed.
+    due_after: Option<Window>,
     answered: Arc<Notify>,
 }
 
@@ -52,6 +56,7 @@ impl<Reply> Switchboard<Reply> {
             questions: BTreeMap::new(),
             asked: 0,
             sent: 0,
+            probes: 0,
             random: host.rng(),
         };
         Arc::new(Self { host, committee, state: Mutex::new(state) })
@@ -82,10 +87,46 @@ impl<Reply> Switchboard<Reply> {
         state.lines.get(&operator).is_some_and(|line| line.send(frame))
     }
 
-    /// Grows with everything new that is asked or sent.
+    /// Grows with everything new that is asked or sent, except probes.
     pub fn business(&self) -> u64 {
         let state = self.state.lock();
-        state.asked + state.sent
+        state.asked + state.sent - state.probes
+    }
+
+    /// The present link to an operator.
+    pub fn line(&self, operator: OperatorId) -> Option<Sender> {
+        self.state.lock().lines.get(&operator).cloned()
+    }
+
+    pub fn has_questions(&self) -> bool {
+        !self.state.lock().questions.is_empty()
+    }
+
+    /// The earliest window that some question is waiting for.
+    pub fn first_awaited(&self) -> Option<Window> {
+        self.state.lock().questions.values().filter_map(|question| question.due_after).min()
+    }
+
+    /// Asks again whatever was due when the windows before `open` closed.
+    pub fn repeat_overdue(&self, open: Window) {
+        let state = self.state.lock();
+        for (number, question) in &state.questions {
+            if question.due_after.is_some_and(|window| window < open) {
+                state.repeat(*number);
+            }
+        }
+    }
+
+    /// Asks only to see who answers. That is no [business](Self::business), or one probe would set off others.
+    pub fn probe(
+        self: &Arc<Self>,
+        operators: impl IntoIterator<Item = OperatorId>,
+        request: &impl Serialize,
+        is_answer: impl Fn(&Reply) -> bool + Send + 'static,
+    ) -> Inquiry<Reply> {
+        let inquiry = self.ask(operators, request, is_answer);
+        self.state.lock().probes += 1;
+        inquiry
     }
 
     /// Hands a reply to those who wait for it. If nobody does, it is dropped.
@@ -121,6 +162,7 @@ impl<Reply> Switchboard<Reply> {
             awaited: operators.into_iter().collect(),
             unread: Vec::new(),
             has_reconnected: false,
+            due_after: None,
             answered: answered.clone(),
         };
         let mut state = self.state.lock();
@@ -183,6 +225,14 @@ impl<Reply> Inquiry<Reply> {
         self
     }
 
+    /// Says that no answer can come until this window has closed, and that one is due then.
+    pub fn due_after(self, window: Window) -> Self {
+        if let Some(question) = self.board.state.lock().questions.get_mut(&self.number) {
+            question.due_after = Some(window);
+        }
+        self
+    }
+
     /// Goes back to the shortest interval.
     pub fn hurry(&mut self) {
         if self.pause > *self.pauses.start() {
@@ -195,16 +245,6 @@ impl<Reply> Inquiry<Reply> {
         self.pause = pause.clamp(*self.pauses.start(), *self.pauses.end());
         let blurred = self.board.state.lock().random.random_range(self.pause * 3 / 4..=self.pause * 5 / 4);
         self.reminder = self.board.host.sleep(blurred);
-    }
-
-    /// Asks one more operator.
-    pub fn include(&mut self, operator: OperatorId) {
-        self.remind_in(Duration::ZERO);
-        let State { questions, lines, .. } = &mut *self.board.state.lock();
-        if let Some(question) = questions.get_mut(&self.number) {
-            question.awaited.insert(operator);
-            lines.get(&operator).map(|line| line.send(question.frame.clone()));
-        }
     }
 
     /// Asks again now.

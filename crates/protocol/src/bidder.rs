@@ -2,10 +2,12 @@
 //!
 //! Every request may be repeated, and every reply says what it answers. A bidder believes a fact when
 //! enough operators agree that one is honest, and receipts and results by their signatures.
+//! Whatever can be large comes in [pages](crate::page).
 
 use crate::{
     genesis::Genesis,
     motion::{Program, Schedule},
+    page::PieceName,
     receipt::Receipt,
     record::Piece,
     results::Excerpt,
@@ -31,30 +33,34 @@ pub enum Request {
     PadKeys {
         epoch: Epoch,
     },
+    /// A page of the listing, which starts at the auction `from`.
     Auctions {
         round: u64,
         which: Interest,
+        from: AuctionId,
     },
     /// The party's own sheets. Those that come too late for a receipt are answered once the log has agreed.
     Submit(Vec<Sheet>),
-    /// The party's own sheets that the operator holds, for a bidder that has lost its disk.
+    /// A page of the party's own sheets that the operator holds, for a bidder that has lost its disk.
     MySheets {
         shard: Shard,
+        after: Option<SheetId>,
     },
     /// Answered once the window is published, with every auction in which the party has a bid in the agreed
     /// set, is a parameter or gets an output, and with these besides.
     Watch {
         shard: Shard,
         also: Interest,
-        /// Whether a large excerpt is wanted too, and not just its [`Reply::Contents`]. It counts only once the
-        /// window is published.
-        whole: bool,
     },
     /// A piece of a published shard's [`Record`](crate::record::Record).
     Record {
         shard: Shard,
         piece: u32,
     },
+    /// Some of a published shard's results.
+    Page(PieceName),
+    /// How many links of this party the gateway has, counting this one.
+    Links,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -85,6 +91,7 @@ pub enum Reply {
     Auctions {
         round: u64,
         which: Interest,
+        from: AuctionId,
         epoch: Epoch,
         auctions: Vec<(AuctionId, Vec<u64>)>,
     },
@@ -95,17 +102,25 @@ pub enum Reply {
     },
     MySheets {
         shard: Shard,
+        after: Option<SheetId>,
         sheets: Vec<Sheet>,
+        is_last: bool,
     },
     Results(Box<Excerpt>),
     Record(Piece),
     /// In place of results that others are sending, or that weigh over [`LARGE_EXCERPT_BYTES`] and are better
-    /// fetched from one operator than from seven: which of the window's `listed` auctions they are for, rising.
+    /// fetched from one operator than from seven: which of the window's `listed` auctions they are for, rising,
+    /// each with the [size](crate::results::AuctionResult::size_bytes) of its result.
     Contents {
         shard: Shard,
         listed: u32,
-        auctions: Vec<AuctionId>,
+        auctions: Vec<(AuctionId, u64)>,
     },
+    Page {
+        name: PieceName,
+        bytes: Bytes,
+    },
+    Links(u32),
 }
 
 /// What never changes about a party's place in a deployment.

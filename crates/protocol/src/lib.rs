@@ -22,6 +22,7 @@ pub mod incarnation;
 pub mod ledger;
 pub mod motion;
 pub mod operator;
+pub mod page;
 pub mod receipt;
 pub mod record;
 pub mod results;

@@ -23,6 +23,16 @@ impl AuctionResult {
         Digest::of("auction result", self)
     }
 
+    /// At least what the whole of it takes on the wire.
+    pub fn size_bytes(&self) -> u64 {
+        // A number, a length or a party takes at most ten bytes.
+        let mut numbers = 6 + self.parameters.len() + self.named.len();
+        if let Outcome::Result { private, .. } = &self.outcome {
+            numbers += 2 * private.len();
+        }
+        (10 * numbers + self.weight_bytes()) as u64
+    }
+
     /// Roughly what its outputs take on the wire.
     pub fn weight_bytes(&self) -> usize {
         match &self.outcome {

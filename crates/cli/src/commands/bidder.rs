@@ -65,6 +65,8 @@ enum Action {
     /// Show what has become of each sheet sent in a round
     Sheets,
     /// Wait for the next window's results, and print those that concern this party
+    ///
+    /// If a private output cannot be decrypted, the rest is printed and the command fails.
     Results {
         /// Go on with each later window, for ever
         #[arg(long)]
@@ -249,22 +251,19 @@ impl Bidder {
         ensure!(window.round <= open.round + 1, "round {} has not opened", window.round);
         check_not_retired(&calendar, window.round)?;
         let focus = if all { Focus::EVERYTHING } else { Focus::OWN };
+        let mut outcome = Ok(());
         loop {
-            let published = match self.client.results(window, &focus).await {
-                Err(error @ Error::Expired(_)) if chosen.is_none() => {
-                    eprintln!("warning: a private result cannot be read, because {error}");
-                    window = window.next(stages);
-                    continue;
-                }
-                published => published?,
-            };
+            let published = self.client.readable_results(window, &focus).await?;
             self.show(&published)?;
             if chosen.is_none() {
                 self.client.mark_read(&published.head.statement).await?;
             }
+            // The keys will not come back, so the window counts as read, and the next command goes on after it.
+            outcome = outcome.and(published.check_readable().context("a private result cannot be read"));
             window = window.next(stages);
-            if !follow && (chosen.is_none() || window.stage == 0) {
-                return Ok(());
+            let is_complete = chosen.is_none() || window.stage == 0;
+            if is_complete && (!follow || outcome.is_err()) {
+                return outcome;
             }
             // A retirement comes at least one round before the end, so asking once a window finds it in time.
             if let Some(last) = self.client.calendar().await.retired_before(window.round) {
@@ -293,6 +292,9 @@ impl Bidder {
                         line["private"] = json!({interface.party_name(self.client.party()): private});
                     }
                 }
+            }
+            if result.is_unreadable {
+                line["error"] = "the private outputs cannot be read".into();
             }
             print_line(line)?;
         }

@@ -1,7 +1,7 @@
 //! A bidder that is away while the operators renew their seeds and erase the old ones.
 
 use crate::{exchange::*, set_reserves, test, test_with, won};
-use bulkhead_client::{Error, Fate, Focus};
+use bulkhead_client::{Ending, Error, Fate, Focus};
 use bulkhead_primitives::{Epoch, Window};
 use bulkhead_protocol::{admin::Request, bidder::Reply, operator::Policy};
 use serde_json::json;
@@ -60,7 +60,10 @@ fn a_winner_that_has_lost_its_folder_too_gets_an_error_and_the_public_results() 
         erase(&exchange, 1, 0).await;
         let after = exchange.client(CARRIER).await;
         assert!(matches!(after.results(WINDOW, &Focus::OWN).await, Err(Error::Expired(WINDOW))));
-        //PARTIAL
+        let result = after.readable_results(WINDOW, &Focus::OWN).await.unwrap().results.remove(0);
+        let Ending::Result { public, private: None } = &result.ending else { panic!("it is not as it was") };
+        assert_eq!(json!(exchange.engine.public(public).unwrap()), json!({"winner": "carrier-0"}));
+        assert!(result.is_unreadable);
     });
 }
 

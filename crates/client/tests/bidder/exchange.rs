@@ -95,7 +95,7 @@ impl Exchange {
             gateways: (1..=WORKERS).map(|number| format!("{operator}:10{number}")).collect(),
         };
         let cluster = Cluster { operators: Committee::Seven.operators().map(contact).collect() };
-                for operator in Committee::Seven.operators() {
+        for operator in Committee::Seven.operators() {
             boot(&world, &cluster, operator, policy);
         }
         let admin = Admin::of_all(&world.host(), &cluster, &admin_key()).unwrap();

@@ -125,7 +125,9 @@ fn a_hidden_sheet_does_not_make_an_equivocator_of_a_bidder_that_lost_its_disk() 
         set_reserves(&exchange, 500).await;
         for _ in 0..2 {
             let hide: Lie = Arc::new(|_, reply| match reply {
-                Reply::MySheets { shard, .. } => Some(Reply::MySheets { shard, sheets: Vec::new() }),
+                Reply::MySheets { shard, after, .. } => {
+                    Some(Reply::MySheets { shard, after, sheets: Vec::new(), is_last: true })
+                }
                 reply => Some(reply),
             });
             let carrier = exchange.client_hearing(CARRIER, hide).await;
@@ -143,7 +145,9 @@ fn nor_does_a_hidden_sheet_outrank_a_later_one() {
         set_reserves(&exchange, 500).await;
         for price in [900; 11].into_iter().chain([400]) {
             let hide: Lie = Arc::new(|_, reply| match reply {
-                Reply::MySheets { shard, .. } => Some(Reply::MySheets { shard, sheets: Vec::new() }),
+                Reply::MySheets { shard, after, .. } => {
+                    Some(Reply::MySheets { shard, after, sheets: Vec::new(), is_last: true })
+                }
                 reply => Some(reply),
             });
             let carrier = exchange.client_hearing(CARRIER, hide).await;
@@ -372,18 +376,15 @@ fn a_stranger_and_a_bad_order_get_their_reasons() {
 fn a_large_excerpt_is_fetched_from_another_operator_if_one_holds_it_back() {
     test(|exchange| async move {
         set_reserves(&exchange, 500).await;
-        // Every operator first sends only contents. Operator 0 never sends more, and 1 makes up an auction.
-        let announced = parking_lot::Mutex::new(std::collections::BTreeSet::new());
-        let lie: Lie = Arc::new(move |operator, reply| {
-            let Reply::Results(excerpt) = &reply else { return Some(reply) };
-            let (shard, mut auctions) = (WINDOW.shard(0), vec![excerpt.results[0].auction]);
-            auctions.extend((operator.0 == 1).then_some(2));
-            let is_first = announced.lock().insert(operator);
-            Some(if is_first || operator.0 < 2 {
-                Reply::Contents { shard, listed: 3, auctions }
-            } else {
-                reply
-            })
+        // Every operator first sends only contents. Operators 0 and 1 never send more, and 1 makes up an auction.
+        let lie: Lie = Arc::new(move |operator, reply| match reply {
+            Reply::Results(excerpt) => {
+                let mut auctions = vec![(excerpt.results[0].auction, excerpt.results[0].size_bytes())];
+                auctions.extend((operator.0 == 1).then_some((2, 100)));
+                Some(Reply::Contents { shard: WINDOW.shard(0), listed: 3, auctions })
+            }
+            Reply::Page { .. } if operator.0 < 2 => None,
+            reply => Some(reply),
         });
         let carrier = exchange.client_hearing(CARRIER, lie).await;
         assert_eq!(send(&carrier, offer(1, 400)).await, Fate::Saved);

@@ -3,9 +3,12 @@
 use crate::{exchange::*, test_with};
 use bulkhead_client::{Client, Fate, Order};
 use bulkhead_primitives::codec;
-use bulkhead_protocol::bidder::Interest;
-use serde_json::json;
-use std::sync::Arc;
+use bulkhead_protocol::bidder::{Interest, Reply};
+use serde_json::{Value as Json, json};
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering::Relaxed},
+};
 
 /// A stand-in for the client's own limit, which it would take minutes to exceed here.
 const FRAME_BYTES_MAX: usize = 3 << 20;
@@ -43,7 +46,11 @@ async fn pin_up(client: &Client, auction: u32, notices: usize) {
 /// How many notices the client finds in each of its auctions.
 async fn notices(exchange: &Exchange, client: &Client) -> Vec<usize> {
     let results = exchange.results(client).await;
-    results.iter().map(|(_, outputs)| outputs[0]["board"].as_array().unwrap().len()).collect()
+    let notice = json!(vec![u64::MAX; WORDS]);
+    let count = |board: &Json| {
+        board.as_array().unwrap().iter().filter(|it| **it == notice || it["value"] == notice).count()
+    };
+    results.iter().map(|(_, outputs)| count(&outputs[0]["board"])).collect()
 }
 
 #[test]
@@ -62,9 +69,26 @@ fn a_rival_that_fills_many_auctions_does_not_cut_a_bidder_off() {
 fn one_huge_auction_comes_in_pieces_though_two_operators_spoil_theirs() {
     test_with(notice_board(), |exchange| async move {
         pin_up(&exchange.client(CARRIER).await, 1, 256).await;
-        let shipper = exchange.client_hearing(SHIPPER, small_frames_only()).await;
+        let spoilt = Arc::new(AtomicUsize::new(0));
+        let counted = spoilt.clone();
+        let spoil: Lie = Arc::new(move |operator, mut reply| {
+            match &mut reply {
+                Reply::Page { bytes, .. } if operator.0 < 2 => {
+                    let mut altered = bytes.to_vec();
+                    altered[bytes.len() / 2] ^= 1;
+                    *bytes = altered.into();
+                    counted.fetch_add(1, Relaxed);
+                }
+                // The honest ones' pages are lost until the cheaters have had their chance.
+                Reply::Page { .. } if counted.load(Relaxed) < 8 => return None,
+                _ => {}
+            }
+            small_frames_only()(operator, reply)
+        });
+        let shipper = exchange.client_hearing(SHIPPER, spoil).await;
         pin_up(&shipper, 1, 200).await;
         assert_eq!(notices(&exchange, &shipper).await, [0, 456, 0, 0, 0, 0, 0, 0]);
+        assert!(spoilt.load(Relaxed) >= 8);
     });
 }
 

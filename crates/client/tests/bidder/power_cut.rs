@@ -2,7 +2,7 @@
 
 use crate::{exchange::*, set_reserves, test, won};
 use bulkhead_client::{Fate, Focus};
-use bulkhead_protocol::admin::Phase;
+use bulkhead_protocol::{admin::Phase, bidder::Reply};
 use bulkhead_simulator::Simulation;
 use std::{
     sync::{
@@ -48,7 +48,10 @@ fn after_a_silent_power_cut_a_waiting_bidder_has_its_result_within_three_seconds
             lag_behind_the_cluster(exchange, Duration::from_secs(waited), Duration::from_secs(outage)).await
         });
         println!("after waiting {waited} s and an outage of {outage} s: {lag:?}");
-        assert!(lag <= Duration::from_secs(3), "{lag:?} behind, after {waited} s and an outage of {outage} s");
+        assert!(
+            lag <= Duration::from_secs(3),
+            "{lag:?} behind, after {waited} s and an outage of {outage} s"
+        );
     }
 }
 
@@ -58,8 +61,8 @@ fn a_bidder_whose_question_was_forgotten_asks_again_once_the_window_has_closed()
     test(|exchange| async move {
         let (world, deaf_until) = (exchange.world.clone(), exchange.world.now() + Duration::from_secs(141));
         let lose_results: Lie = Arc::new(move |_, reply| {
-            use bulkhead_protocol::bidder::Reply::{Contents, Results};
-            let is_lost = matches!(reply, Results(_) | Contents { .. }) && world.now() < deaf_until;
+            let is_lost =
+                matches!(reply, Reply::Results(_) | Reply::Contents { .. }) && world.now() < deaf_until;
             (!is_lost).then_some(reply)
         });
         let shipper = exchange.client_hearing(SHIPPER, lose_results).await;

@@ -32,6 +32,8 @@ impl Meddler for Omit {
             Message::Note(Note::Intake(_, Intake::Sheets(sheets)))
             | Message::Reply(Reply::MySheets { sheets, .. }) => sheets.clear(),
             Message::Reply(Reply::Results(excerpt)) => excerpt.results.clear(),
+            Message::Reply(Reply::Contents { auctions, .. }) => auctions.clear(),
+            Message::Reply(Reply::Page { bytes, .. }) => bytes.clear(),
             _ => {}
         }
         vec![message]

@@ -50,6 +50,7 @@ impl Meddler for SoreLoser {
             Message::Note(Note::Piece(piece)) => (piece.shard.window, None),
             Message::Control(Control::Head(head)) => (head.statement.window, Some(head.statement.shards)),
             Message::Reply(Reply::Results(excerpt)) => (excerpt.publication.cleared.shard.window, None),
+            Message::Reply(Reply::Page { name, .. }) => (name.shard.window, None),
             _ => return vec![message],
         };
         if outcome.is_some_and(|outcome| outcome.0[0] % 4 != 0) {

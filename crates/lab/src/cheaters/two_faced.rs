@@ -4,10 +4,10 @@ use super::lie::Lie;
 use crate::intercept::{Insider, Line, Meddler, Message, Peer};
 use bulkhead_control::message::Message as Control;
 use bulkhead_intake::Message as Intake;
-use bulkhead_primitives::Digest;
+use bulkhead_primitives::{Digest, Party, codec};
 use bulkhead_protocol::{
     bidder::Reply,
-    results::{Cleared, Head},
+    results::{Cleared, Excerpt, Head},
     seal::Extent,
 };
 use bulkhead_worker::wire::Note;
@@ -49,6 +49,11 @@ fn twist(insider: &Insider, message: &mut Message) -> Option<()> {
         }
         Message::Reply(Reply::Results(excerpt)) => {
             excerpt.results.iter_mut().for_each(|result| result.auction ^= 1)
+        }
+        Message::Reply(Reply::Page { bytes, .. }) => {
+            let mut excerpt: Excerpt = codec::decode(bytes).ok()?;
+            excerpt.results.iter_mut().for_each(|result| result.named.push(Party::from_word(0)));
+            *bytes = codec::encode(&excerpt);
         }
         _ => {}
     }

@@ -103,7 +103,8 @@ impl Player {
     }
 
     async fn pad_keys(&mut self, round: u64) -> Option<(u32, PadKeys)> {
-        let listings = self.ask(Request::Auctions { round, which: Interest::These(Vec::new()) }).await;
+        let listings =
+            self.ask(Request::Auctions { round, which: Interest::These(Vec::new()), from: 0 }).await;
         let epoch = listings.into_iter().find_map(|(_, reply)| match reply {
             Reply::Auctions { round: of, epoch, .. } if of == round => Some(epoch),
             _ => None,

@@ -77,6 +77,12 @@ impl Account {
         }
     }
 
+    /// How many links the party has open to this worker.
+    pub fn direct_links(&self) -> u32 {
+        let is_open = |outlet: &&Outlet| matches!(outlet, Outlet::Direct(link) if !link.is_closed());
+        self.outlets.lock().iter().filter(is_open).count() as u32
+    }
+
     pub fn charge(&self, bytes: usize) {
         self.allowance.charge(bytes, self.host.now());
     }

@@ -10,6 +10,7 @@ use bulkhead_primitives::{AuctionId, PublicKey, Shard, Window, codec};
 use bulkhead_protocol::{
     bidder::{Calendar, Interest, MAX_REQUEST_BYTES, Reply, Request, Welcome},
     ledger::{Deployment, Stand},
+    page,
     sheet::{Refusal, Sheet},
 };
 use std::{collections::BTreeMap, sync::Arc};
@@ -94,30 +95,36 @@ fn fact(view: &View, account: &Account, request: Request) -> Option<Reply> {
             };
             Some(Reply::PadKeys { epoch, keys })
         }
-        Request::Auctions { round, which } => {
+        Request::Links => Some(Reply::Links(account.direct_links())),
+        Request::Auctions { round, which, from } => {
             let stand = deployment.stand(Window { deployment: deployment.id, round, stage: 0 });
             // A bidder that has been away for long still needs the epoch, to decrypt its results.
             (stand != Stand::Future).then(|| {
-                let auctions = auctions(deployment, round, &which, account);
-                Reply::Auctions { round, which, epoch: deployment.epoch_of(round), auctions }
+                let auctions = auctions(deployment, round, &which, from, account);
+                Reply::Auctions { round, which, from, epoch: deployment.epoch_of(round), auctions }
             })
         }
         _ => None,
     }
 }
 
-/// Auctions that are asked for by number cost nothing for the size of the round.
+/// One page. Auctions that are asked for by number cost nothing for the size of the round.
 fn auctions(
     deployment: &Deployment,
     round: u64,
     which: &Interest,
+    from: AuctionId,
     asker: &Account,
 ) -> Vec<(AuctionId, Vec<u64>)> {
     let listing = deployment.auctions(round);
+    let page_length = page::listing_page_length(&deployment.program.form);
     if let Interest::These(these) = which {
         let is_rising = these.is_sorted_by(|earlier, later| earlier < later);
         let find = |auction: &AuctionId| Some((*auction, listing.get(*auction as usize)?.clone()));
-        return these.iter().filter(|_| is_rising).filter_map(find).collect();
+        if !is_rising {
+            return Vec::new();
+        }
+        return these.iter().filter(|auction| **auction >= from).filter_map(find).take(page_length).collect();
     }
     // Looking through the listing is work, however little it finds.
     asker.charge(listing.len());
@@ -125,16 +132,17 @@ fn auctions(
         *which == Interest::All
             || deployment.program.form.parties(parameters).any(|party| party == asker.party)
     };
-    let wanted = (0..).zip(listing).filter(is_wanted);
+    let wanted = (0..).zip(listing).skip(from as usize).filter(is_wanted).take(page_length);
     wanted.map(|(auction, parameters)| (auction, parameters.clone())).collect()
 }
 
 /// The shard that a request is about. For sheets, that of the first.
 pub fn shard_of(request: &Request) -> Option<Shard> {
     match request {
-        Request::MySheets { shard } | Request::Watch { shard, .. } | Request::Record { shard, .. } => {
+        Request::MySheets { shard, .. } | Request::Watch { shard, .. } | Request::Record { shard, .. } => {
             Some(*shard)
         }
+        Request::Page(name) => Some(name.shard),
         Request::Submit(sheets) => sheets.first().map(|sheet| sheet.header.shard),
         _ => None,
     }

@@ -13,7 +13,8 @@ use crate::{Error, gateway::Account, latest::Latest};
 use bulkhead_host::Host;
 use bulkhead_primitives::{Committee, DeploymentId, OperatorId, Party, Shard, Window, codec};
 use bulkhead_protocol::{
-    bidder::{Interest, LARGE_EXCERPT_BYTES},
+    bidder::{Interest, LARGE_EXCERPT_BYTES, Reply},
+    page::PieceName,
     record::{PIECE_BYTES, Record},
     results::Publication,
 };
@@ -75,13 +76,10 @@ impl Announcement {
 
     /// A bidder needs one copy of its excerpt, and has to decode all that it gets. So only t + 1 operators send
     /// a long one unasked, which is enough for one of them to be honest. The rest just say what is in it.
-    pub fn tell(&self, account: &Account, also: &Interest, whole: bool) {
+    pub fn tell(&self, account: &Account, also: &Interest) {
         let turn = (self.me.index() + account.party.number as usize) % self.committee.size();
-        let limit_bytes = match (whole, turn < self.committee.witnesses()) {
-            (true, _) => usize::MAX,
-            (false, true) => LARGE_EXCERPT_BYTES,
-            (false, false) => SMALL_EXCERPT_BYTES,
-        };
+        let limit_bytes =
+            if turn < self.committee.witnesses() { LARGE_EXCERPT_BYTES } else { SMALL_EXCERPT_BYTES };
         account.tell(&self.results.answer(
             &self.publication,
             &self.audience,
@@ -89,6 +87,12 @@ impl Announcement {
             also,
             limit_bytes,
         ));
+    }
+
+    pub fn send_piece(&self, account: &Account, name: PieceName) {
+        if let Some(bytes) = self.results.piece(&self.publication, &name) {
+            account.tell(&Reply::Page { name, bytes });
+        }
     }
 }
 
@@ -187,7 +191,7 @@ impl Archive {
         }
     }
 
-    pub fn watch(&self, window: Window, account: Arc<Account>, also: Interest, whole: bool) {
+    pub fn watch(&self, window: Window, account: Arc<Account>, also: Interest) {
         let also = match also {
             Interest::These(these) if these.len() > INTEREST_AUCTIONS_MAX => Interest::All,
             also => also,
@@ -207,8 +211,17 @@ impl Archive {
         });
         match waiting {
             Ok(()) => {}
-            Err(Some(announcement)) => announcement.tell(&account, &also, whole),
-            Err(None) => self.ask(window, Query::Watch(account, also, whole)),
+            Err(Some(announcement)) => announcement.tell(&account, &also),
+            Err(None) => self.ask(window, Query::Watch(account, also)),
+        }
+    }
+
+    /// Dropped unless the window is published.
+    pub fn send_piece(&self, account: Arc<Account>, name: PieceName) {
+        let window = name.shard.window;
+        match self.shelves.read(|shelves| shelves.recent.get(&window).cloned()) {
+            Some(announcement) => announcement.send_piece(&account, name),
+            None => self.ask(window, Query::Page(account, name)),
         }
     }
 
@@ -228,7 +241,7 @@ impl Archive {
             let (watchers, announcement) = (watchers.clone(), announcement.clone());
             let tell = move || {
                 for Watcher { account, interests } in watchers.values().skip(hand).step_by(hands) {
-                    interests.iter().for_each(|also| announcement.tell(account, also, false));
+                    interests.iter().for_each(|also| announcement.tell(account, also));
                 }
             };
             self.host.compute(tell).detach();

@@ -17,7 +17,8 @@ use bulkhead_protocol::{
     bidder::Reply,
     feed::Report,
     ledger::Entry,
-    sheet::{CheckedSheet, InspectedSheet, Refusal, Sheet, SheetId},
+    page,
+    sheet::{CheckedSheet, InspectedSheet, Refusal, SheetId},
 };
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
@@ -29,7 +30,7 @@ const MAIL_AT_ONCE: usize = 64;
 
 pub enum Mail {
     Sheets(Arc<Account>, Vec<InspectedSheet>, Room),
-    MySheets(Arc<Account>),
+    MySheets(Arc<Account>, Option<SheetId>),
     Peer(OperatorId, Message, Room),
     /// The journal that a sibling kept of this window, before the shard moved here, and its grace period.
     Inherit(Vec<Bytes>, Option<Duration>),
@@ -155,14 +156,15 @@ impl Clerk {
                 self.checks.queue(account.party, self.intake.offer(sheets, ledger), room);
                 self.accounts.entry(account.party).or_insert(account);
             }
-            Mail::MySheets(account) if !self.intake.is_recovering() => {
+            Mail::MySheets(account, after) if !self.intake.is_recovering() => {
                 account.charge(8 * self.intake.sheets().len());
                 let own = self.intake.sheets().iter().filter(|sheet| sheet.header.party == account.party);
                 let shard = self.live.post.shard(self.live.window);
-                account
-                    .tell(&Reply::MySheets { shard, sheets: own.map(|sheet| Sheet::clone(sheet)).collect() });
+                let own = own.map(|sheet| (sheet.id(), &**sheet)).collect();
+                let (sheets, is_last) = page::sheet_page(own, after);
+                account.tell(&Reply::MySheets { shard, after, sheets, is_last });
             }
-            Mail::MySheets(_) => {}
+            Mail::MySheets(..) => {}
             Mail::Peer(from, message, _room) => {
                 let held = self.intake.sheets().len();
                 self.intake.receive(from, message, ledger, &mut self.random);

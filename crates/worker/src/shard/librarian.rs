@@ -16,12 +16,13 @@ use crate::{
 use bulkhead_primitives::{OperatorId, Shard, Window, codec};
 use bulkhead_protocol::{
     bidder::{Interest, Reply},
+    page::{self, PieceName},
     receipt::{Basis, Receipt},
     record::{PIECE_BYTES, Piece, Record},
     sheet::{Refusal, Sheet, SheetId},
 };
 use bytes::Bytes;
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::sync::{mpsc, oneshot};
 
 const QUERIES_MAX: usize = 4096;
@@ -30,9 +31,10 @@ const CACHE_TIME: Duration = Duration::from_secs(20);
 
 /// A question about a stored window.
 pub enum Query {
-    Watch(Arc<Account>, Interest, bool),
+    Watch(Arc<Account>, Interest),
+    Page(Arc<Account>, PieceName),
     Verdicts(Arc<Account>, Vec<SheetId>, #[expect(dead_code, reason = "held until answered")] Room),
-    MySheets(Arc<Account>),
+    MySheets(Arc<Account>, Option<SheetId>),
     Piece(Arc<Account>, u32),
     PeerPiece(OperatorId, u32),
     Announcement(oneshot::Sender<Arc<Announcement>>),
@@ -80,8 +82,7 @@ impl Queues {
 struct Volume {
     shard: Shard,
     pieces: Vec<Bytes>,
-    sheets: Vec<Sheet>,
-    ids: BTreeSet<SheetId>,
+    sheets: BTreeMap<SheetId, Sheet>,
     announcement: Arc<Announcement>,
 }
 
@@ -93,9 +94,10 @@ impl Volume {
         let (_, pieces) = host.open_journal(&record_journal(shard)).await?;
         let decode = move || {
             let record: Record = codec::decode(&pieces.concat()).ok()?;
-            let ids = record.sheets.iter().map(|sheet| sheet.id(post.worker.roster.genesis())).collect();
             let announcement = Arc::new(Announcement::of(&record, &post));
-            Some(Arc::new(Self { shard, pieces, sheets: record.sheets, ids, announcement }))
+            let genesis = post.worker.roster.genesis();
+            let sheets = record.sheets.into_iter().map(|sheet| (sheet.id(genesis), sheet)).collect();
+            Some(Arc::new(Self { shard, pieces, sheets, announcement }))
         };
         let volume = host.compute(decode).await;
         if volume.is_none() {
@@ -112,9 +114,11 @@ impl Volume {
 
     fn answer(&self, post: &Post, query: Query) {
         match query {
-            Query::Watch(account, also, whole) => self.announcement.tell(&account, &also, whole),
+            Query::Watch(account, also) => self.announcement.tell(&account, &also),
+            Query::Page(account, name) => self.announcement.send_piece(&account, name),
             Query::Verdicts(account, ids, _) => {
-                let (counted, late): (Vec<_>, Vec<_>) = ids.into_iter().partition(|id| self.ids.contains(id));
+                let (counted, late): (Vec<_>, Vec<_>) =
+                    ids.into_iter().partition(|id| self.sheets.contains_key(id));
                 if !late.is_empty() {
                     account.tell(&Reply::Refused { sheets: late, reason: Refusal::Late });
                 }
@@ -124,10 +128,12 @@ impl Volume {
                     account.tell(&Reply::Receipt(Box::new(receipt)));
                 }
             }
-            Query::MySheets(account) => {
+            Query::MySheets(account, after) => {
                 account.charge(8 * self.sheets.len());
-                let own = self.sheets.iter().filter(|sheet| sheet.header.party == account.party);
-                account.tell(&Reply::MySheets { shard: self.shard, sheets: own.cloned().collect() });
+                let own = self.sheets.iter().filter(|(_, sheet)| sheet.header.party == account.party);
+                let (sheets, is_last) =
+                    page::sheet_page(own.map(|(id, sheet)| (*id, sheet)).collect(), after);
+                account.tell(&Reply::MySheets { shard: self.shard, after, sheets, is_last });
             }
             Query::Piece(account, number) => {
                 self.piece(number).into_iter().for_each(|piece| account.tell(&Reply::Record(piece)))
@@ -153,7 +159,8 @@ pub async fn answer(post: Arc<Post>, mut queries: Queues) -> Result<(), Error> {
         let payer = match &query {
             Query::Watch(account, ..)
             | Query::Verdicts(account, ..)
-            | Query::MySheets(account)
+            | Query::MySheets(account, _)
+            | Query::Page(account, _)
             | Query::Piece(account, _) => Some(&account.allowance),
             Query::PeerPiece(peer, _) => peers.get(peer.index()),
             Query::Announcement(_) => None,

@@ -223,16 +223,17 @@ impl Post {
     pub fn ask(&self, account: &Arc<Account>, request: Request) {
         let account = account.clone();
         match request {
-            Request::Watch { shard, also, whole } => {
+            Request::Watch { shard, also } => {
                 let horizon = self.worker.view().deployment(self.deployment).first_future_round();
                 if shard.window.round <= horizon && shard.window.stage < self.program.form.stages {
-                    self.archive.watch(shard.window, account, also, whole);
+                    self.archive.watch(shard.window, account, also);
                 }
             }
             Request::Record { shard, piece } => self.archive.ask(shard.window, Query::Piece(account, piece)),
-            Request::MySheets { shard } => match self.mailbox(shard.window) {
-                Some(mailbox) => drop(mailbox.desk.try_send(Mail::MySheets(account))),
-                None => self.archive.ask(shard.window, Query::MySheets(account)),
+            Request::Page(name) => self.archive.send_piece(account, name),
+            Request::MySheets { shard, after } => match self.mailbox(shard.window) {
+                Some(mailbox) => drop(mailbox.desk.try_send(Mail::MySheets(account, after))),
+                None => self.archive.ask(shard.window, Query::MySheets(account, after)),
             },
             _ => {}
         }

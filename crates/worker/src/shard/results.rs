@@ -1,20 +1,28 @@
 //! A shard's results, arranged for handing each bidder its own.
 
 use bulkhead_intake::AgreedSet;
-use bulkhead_primitives::{Digest, Outcome, Party, merkle};
+use bulkhead_primitives::{AuctionId, Digest, Outcome, Party, codec, merkle};
 use bulkhead_protocol::{
     bidder::{Interest, Reply},
     form::Form,
+    page::{self, PAGE_BYTES, PieceName},
     record::{Carry, Record},
     results::{AuctionResult, Excerpt, Publication},
     sheet::Sheet,
 };
+use bytes::Bytes;
+use parking_lot::Mutex;
 use std::collections::BTreeMap;
 
 pub struct Results {
     pub auctions: Vec<AuctionResult>,
     pub carry: Carry,
     tree: merkle::Tree,
+    /// Of each auction. They are summed for every bidder, so they are worked out once.
+    weights: Vec<usize>,
+    sizes: Vec<u64>,
+    /// By place, the pages of several pieces, each of which is encoded only once.
+    long_pages: Mutex<BTreeMap<u32, Bytes>>,
 }
 
 /// For each party, the auctions in which it has a bid, is a parameter or gets an output.
@@ -78,14 +86,23 @@ impl Results {
 
     /// For results whose digests have been taken already.
     pub fn with_leaves(auctions: Vec<AuctionResult>, leaves: Vec<Digest>, carry: Carry) -> Self {
-        Self { auctions, carry, tree: merkle::Tree::new(leaves) }
+        let weights = auctions.iter().map(AuctionResult::weight_bytes).collect();
+        let sizes = auctions.iter().map(AuctionResult::size_bytes).collect();
+        Self {
+            auctions,
+            carry,
+            tree: merkle::Tree::new(leaves),
+            weights,
+            sizes,
+            long_pages: Mutex::default(),
+        }
     }
 
     pub fn root(&self) -> Digest {
         self.tree.root()
     }
 
-    /// A party's excerpt, or its table of contents if it weighs more than the limit.
+    /// A party's excerpt, or its table of contents if it weighs more than the limit or is larger than a page.
     pub fn answer(
         &self,
         publication: &Publication,
@@ -99,21 +116,60 @@ impl Results {
             Interest::All => (0..self.auctions.len()).for_each(|place| places.insert(place)),
             Interest::NamingMe => {}
             Interest::These(these) => {
-                let place =
-                    |auction| self.auctions.binary_search_by_key(auction, |result| result.auction).ok();
-                these.iter().filter_map(place).for_each(|place| places.insert(place));
+                for place in these.iter().filter_map(|auction| self.place_of(*auction)) {
+                    places.insert(place as usize);
+                }
             }
         }
-        let results = || places.rising().map(|place| &self.auctions[place as usize]);
-        if results().map(AuctionResult::weight_bytes).sum::<usize>() > limit_bytes {
-            let (shard, listed) = (publication.cleared.shard, publication.head.statement.auctions);
-            return Reply::Contents { shard, listed, auctions: results().map(|it| it.auction).collect() };
+        let places: Vec<u32> = places.rising().collect();
+        let weight_bytes: usize = places.iter().map(|place| self.weights[*place as usize]).sum();
+        if weight_bytes <= limit_bytes && self.size_bytes(&places) <= PAGE_BYTES {
+            return Reply::Results(Box::new(self.excerpt(publication, &places)));
         }
-        Reply::Results(Box::new(Excerpt {
+        let entry = |place: &u32| (self.auctions[*place as usize].auction, self.sizes[*place as usize]);
+        Reply::Contents {
+            shard: publication.cleared.shard,
+            listed: publication.head.statement.auctions,
+            auctions: places.iter().map(entry).collect(),
+        }
+    }
+
+    /// `None` if the auctions are not one page of this shard, or if the page has no such piece.
+    pub fn piece(&self, publication: &Publication, name: &PieceName) -> Option<Bytes> {
+        if !name.auctions.is_sorted_by(|earlier, later| earlier < later) {
+            return None;
+        }
+        let places: Option<Vec<u32>> = name.auctions.iter().map(|auction| self.place_of(*auction)).collect();
+        let places = places?;
+        let size_bytes = self.size_bytes(&places);
+        let pieces = page::piece_count(size_bytes);
+        if !page::is_one_page(places.len(), size_bytes) || name.number >= pieces {
+            return None;
+        }
+        let encode = || codec::encode(&self.excerpt(publication, &places));
+        if pieces == 1 {
+            return Some(encode());
+        }
+        let whole = self.long_pages.lock().entry(places[0]).or_insert_with(encode).clone();
+        let boundary = |number: u64| (whole.len() as u64 * number / pieces) as usize;
+        Some(whole.slice(boundary(name.number)..boundary(name.number + 1)))
+    }
+
+    fn place_of(&self, auction: AuctionId) -> Option<u32> {
+        let place = self.auctions.binary_search_by_key(&auction, |result| result.auction).ok()?;
+        Some(place as u32)
+    }
+
+    fn size_bytes(&self, places: &[u32]) -> u64 {
+        places.iter().map(|place| self.sizes[*place as usize]).sum()
+    }
+
+    fn excerpt(&self, publication: &Publication, places: &[u32]) -> Excerpt {
+        Excerpt {
             publication: publication.clone(),
-            results: results().cloned().collect(),
-            proof: self.tree.prove(places.rising()),
-        }))
+            results: places.iter().map(|place| self.auctions[*place as usize].clone()).collect(),
+            proof: self.tree.prove(places.iter().copied()),
+        }
     }
 
     pub fn record(&self, publication: Publication, agreed: &AgreedSet) -> Record {

@@ -1,0 +1,114 @@
+//! Checking results against their window's certified head, and decrypting them.
+
+use crate::{Client, Ending, Error, Opened, courier::Command, observer::Event};
+use bulkhead_engine::Seat;
+use bulkhead_host::Task;
+use bulkhead_primitives::{Certificate, Epoch, OperatorId, Outcome, Window};
+use bulkhead_protocol::results::{AuctionResult, Excerpt, Head};
+use bulkhead_sharing::PadKeys;
+use futures::{
+    FutureExt,
+    future::{Shared, try_join_all},
+};
+use parking_lot::Mutex;
+use std::sync::Arc;
+
+/// So many results are opened by one heavy task. Fewer are opened on the spot.
+const CHUNK: usize = 128;
+
+/// What it takes to open one window's results.
+pub(crate) struct Opener {
+    pub client: Client,
+    window: Window,
+    /// They are fetched at once, but only a private output waits for them.
+    pad_keys: Shared<Task<Option<Arc<PadKeys>>>>,
+    /// The head whose signatures have been checked.
+    head: Mutex<Option<Certificate<Head>>>,
+}
+
+impl Opener {
+    pub fn new(client: Client, window: Window, epoch: Epoch) -> Self {
+        let asker = client.clone();
+        let pad_keys = client.0.host.spawn(async move { asker.pad_keys(epoch).await }).shared();
+        Self { client, window, pad_keys, head: Mutex::new(None) }
+    }
+
+    pub fn head(&self) -> Option<Certificate<Head>> {
+        self.head.lock().clone()
+    }
+
+    pub fn verify(&self, excerpt: &Excerpt) -> Result<bool, Error> {
+        let shown = &excerpt.publication.head;
+        let mut known = self.head.lock();
+        if known.as_ref().is_none_or(|head| head.statement != shown.statement) {
+            if shown.statement.window != self.window || !shown.verify(self.client.roster()) {
+                return Ok(false);
+            }
+            if known.replace(shown.clone()).is_some() {
+                return Err(Error::Fork(self.window));
+            }
+            self.client.0.courier.send(Command::Published(self.window)).ok();
+        }
+        drop(known);
+        Ok(excerpt.is_covered(self.client.program().shards))
+    }
+
+    pub fn report(&self, operator: OperatorId, excerpt: &Excerpt, valid: bool) {
+        self.client.0.reporter.report(|| Event::Excerpt {
+            operator,
+            shard: excerpt.publication.cleared.shard,
+            head: excerpt.publication.head.statement.link(),
+            results: excerpt.results.len(),
+            valid,
+        });
+    }
+
+    /// The results must have been verified.
+    pub async fn open_all(self: &Arc<Self>, mut results: Vec<AuctionResult>) -> Result<Vec<Opened>, Error> {
+        let needs_keys = results.iter().any(|result| self.own_ciphertext(result).is_some());
+        let pad_keys = if needs_keys { self.pad_keys.clone().await } else { None };
+        let job = |results: Vec<AuctionResult>| {
+            let opener = self.clone();
+            let pad_keys = pad_keys.clone();
+            move || -> Result<Vec<Opened>, Error> {
+                results.into_iter().map(|result| opener.open(result, pad_keys.as_deref())).collect()
+            }
+        };
+        if results.len() <= CHUNK {
+            return job(results)();
+        }
+        let mut tasks = Vec::new();
+        while !results.is_empty() {
+            let chunk = results.split_off(results.len().saturating_sub(CHUNK));
+            tasks.push(self.client.0.host.compute(job(chunk)));
+        }
+        Ok(try_join_all(tasks).await?.into_iter().flatten().collect())
+    }
+
+    fn own_ciphertext<'a>(&self, result: &'a AuctionResult) -> Option<&'a Vec<u8>> {
+        let Outcome::Result { private, .. } = &result.outcome else { return None };
+        let (_, ciphertext) = private.iter().find(|(recipient, _)| *recipient == self.client.party())?;
+        Some(ciphertext)
+    }
+
+    fn open(&self, result: AuctionResult, pad_keys: Option<&PadKeys>) -> Result<Opened, Error> {
+        let ciphertext = self.own_ciphertext(&result).cloned();
+        let is_unreadable = ciphertext.is_some() && pad_keys.is_none();
+        let AuctionResult { auction, parameters, outcome, named } = result;
+        let mut private = None;
+        if let Some(mut bytes) = ciphertext
+            && let Some(pad_keys) = pad_keys
+        {
+            pad_keys.open_output(self.window, auction, &mut bytes);
+            let seat =
+                Seat { window: self.window, auction, parameters: &parameters, party: self.client.party() };
+            let outputs = self.client.engine().finish(&seat, &bytes);
+            private = Some(outputs.map_err(|error| Error::Program(error.to_string()))?);
+        }
+        let ending = match outcome {
+            Outcome::Abort { guilty } => Ending::Abort { guilty },
+            Outcome::Result { public, .. } => Ending::Result { public, private },
+        };
+        Ok(Opened { auction, parameters, ending, named, is_unreadable })
+    }
+}

@@ -1,0 +1,138 @@
+//! Noticing that an answer is overdue.
+//!
+//! A machine that loses power closes no connection, and forgets who was waiting for what. A bidder that only
+//! listens would never find out. But thousands of bidders wait at any time, so they must not all keep asking
+//! every operator. A waiting bidder therefore asks just one operator for its calendar every two seconds, each in
+//! turn. If that one does not answer, or says that a window which the bidder waits for has closed, the bidder
+//! calls the roll of all operators, once a second, until a quorum say that all is well.
+//!
+//! Nothing here decides what a bidder believes. A cheater can only bring about one roll call in each turn.
+
+use crate::switchboard::Switchboard;
+use bulkhead_host::Host;
+use bulkhead_primitives::{Committee, OperatorId, Window};
+use bulkhead_protocol::bidder::{Reply, Request};
+use parking_lot::Mutex;
+use rand::RngExt;
+use std::{collections::BTreeSet, ops::RangeInclusive, sync::Arc, time::Duration};
+use tokio::sync::Notify;
+
+const PROBE_PAUSES: RangeInclusive<Duration> = Duration::from_millis(1500)..=Duration::from_secs(2);
+/// How long an operator has to answer, and the pause between two roll calls.
+const BEAT: Duration = Duration::from_secs(1);
+
+/// The operators that have left a roll call unanswered, for as long as it lacks a quorum. Their lines are eager.
+#[derive(Default)]
+pub(crate) struct Silence {
+    operators: Mutex<BTreeSet<OperatorId>>,
+    changed: Notify,
+}
+
+impl Silence {
+    pub fn includes(&self, operator: OperatorId) -> bool {
+        self.operators.lock().contains(&operator)
+    }
+
+    /// Waits until the operator is among the silent.
+    pub async fn of(&self, operator: OperatorId) {
+        loop {
+            let changed = self.changed.notified();
+            if self.includes(operator) {
+                return;
+            }
+            changed.await;
+        }
+    }
+
+    fn set(&self, operators: BTreeSet<OperatorId>) {
+        *self.operators.lock() = operators;
+        self.changed.notify_waiters();
+    }
+}
+
+pub(crate) struct Prober {
+    pub host: Host,
+    pub committee: Committee,
+    pub board: Arc<Switchboard<Reply>>,
+    pub silence: Arc<Silence>,
+}
+
+fn is_calendar(reply: &Reply) -> bool {
+    matches!(reply, Reply::Calendar(_))
+}
+
+impl Prober {
+    pub async fn run(self) {
+        let mut random = self.host.rng();
+        let mut turn = random.random_range(0..self.committee.size());
+        loop {
+            let business = self.board.business();
+            self.host.sleep(random.random_range(PROBE_PAUSES)).await;
+            // A sheet is no question, but it is sent again for as long as it lacks receipts.
+            let is_waiting = self.board.has_questions() || self.board.business() != business;
+            if !is_waiting {
+                continue;
+            }
+            let reachable = self.board.reachable();
+            turn += 1;
+            if reachable.len() >= self.committee.quorum()
+                && self.seems_well(reachable[turn % reachable.len()]).await
+            {
+                continue;
+            }
+            loop {
+                let open = self.call_roll().await;
+                if !self.is_overdue(open) {
+                    break;
+                }
+                tracing::debug!("asking again for the results of a window that has closed");
+                self.board.repeat_overdue(open);
+                self.host.sleep(BEAT).await;
+                if !self.is_overdue(open) {
+                    break;
+                }
+            }
+        }
+    }
+
+    fn is_overdue(&self, open: Window) -> bool {
+        self.board.first_awaited().is_some_and(|awaited| awaited < open)
+    }
+
+    async fn seems_well(&self, operator: OperatorId) -> bool {
+        let Some(line) = self.board.line(operator) else { return false };
+        let mut probe =
+            self.board.probe([operator], &Request::Calendar, is_calendar).pausing(2 * BEAT..=2 * BEAT);
+        let Some((_, reply)) = self.host.timeout(BEAT, probe.next()).await else { return false };
+        // If the answer came on a new link, the probe has found a dead one, and the others may be dead too.
+        !line.is_closed() && matches!(&*reply, Reply::Calendar(calendar) if !self.is_overdue(calendar.open))
+    }
+
+    /// Waits until a quorum have answered. Gives a window before which an honest operator has seen all close.
+    async fn call_roll(&self) -> Window {
+        let mut silent: BTreeSet<OperatorId> = self.committee.operators().collect();
+        let mut roll = self.board.probe(silent.clone(), &Request::Calendar, is_calendar).pausing(BEAT..=BEAT);
+        let late = self.host.now() + BEAT;
+        let mut is_late = false;
+        let mut open = Vec::new();
+        while open.len() < self.committee.quorum() {
+            tokio::select! {
+                biased;
+                (operator, reply) = roll.next() => {
+                    roll.excuse(operator);
+                    silent.remove(&operator);
+                    if let Reply::Calendar(calendar) = &*reply {
+                        open.push(calendar.open);
+                    }
+                }
+                () = self.host.sleep_until(late), if !is_late => is_late = true,
+            }
+            if is_late {
+                self.silence.set(silent.clone());
+            }
+        }
+        self.silence.set(BTreeSet::new());
+        open.sort_unstable();
+        open[open.len() - self.committee.witnesses()]
+    }
+}

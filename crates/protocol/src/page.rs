@@ -1,0 +1,63 @@
+//! How anything that can be large is cut up for a bidder.
+//!
+//! Other bidders decide how large a bidder's results are. If those came as one frame, they could make it larger
+//! than the bidder accepts. So a *page* holds either some small results, or a single result of any size, which
+//! then travels in several *pieces*. A bidder's own sheets and a round's listing come in pages too.
+
+use crate::{
+    form::Form,
+    sheet::{Sheet, SheetId},
+};
+use bulkhead_primitives::{AuctionId, Shard};
+use serde::{Deserialize, Serialize};
+
+/// What a page may hold, without the proof that comes with it.
+pub const PAGE_BYTES: u64 = 1 << 20;
+/// A Merkle path has at most 32 digests, so the proof for this many results is no larger than a page.
+const PAGE_RESULTS_MAX: usize = 1024;
+/// No honest piece is larger: a page, its proof, and the certified head.
+pub const PIECE_BYTES_MAX: usize = 2 * PAGE_BYTES as usize + (64 << 10);
+
+/// One piece of the encoded [`Excerpt`](crate::results::Excerpt) that has exactly these auctions.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PieceName {
+    pub shard: Shard,
+    /// Rising. Their results must fit one page.
+    pub auctions: Vec<AuctionId>,
+    /// Below [`piece_count`].
+    pub number: u64,
+}
+
+/// Whether so many results, with this total [size](crate::results::AuctionResult::size_bytes), make one page.
+pub fn is_one_page(results: usize, size_bytes: u64) -> bool {
+    results <= 1 || (results <= PAGE_RESULTS_MAX && size_bytes <= PAGE_BYTES)
+}
+
+/// Into how many equal pieces a page is cut. The bidder knows the size beforehand, so it can ask for all at once.
+pub fn piece_count(size_bytes: u64) -> u64 {
+    size_bytes.div_ceil(PAGE_BYTES).max(1)
+}
+
+/// How many auctions a page of a listing has, unless it is the last.
+pub fn listing_page_length(form: &Form) -> usize {
+    // An auction's number, the count of its words, and each word take at most ten bytes.
+    let entry_bytes = 10 * (2 + form.parameters);
+    (PAGE_BYTES as usize / entry_bytes).max(1)
+}
+
+/// The page that follows the sheet `after`, and whether it is the last. Sheets go in the order of their names,
+/// which stays the same if the operator restarts or archives them between two pages.
+pub fn sheet_page(mut sheets: Vec<(SheetId, &Sheet)>, after: Option<SheetId>) -> (Vec<Sheet>, bool) {
+    sheets.retain(|(id, _)| Some(*id) > after);
+    sheets.sort_unstable_by_key(|(id, _)| *id);
+    let mut page = Vec::new();
+    let mut size_bytes = 0;
+    for (_, sheet) in sheets {
+        size_bytes += sheet.weight_bytes();
+        if size_bytes > PAGE_BYTES && !page.is_empty() {
+            return (page, false);
+        }
+        page.push(sheet.clone());
+    }
+    (page, true)
+}
