@@ -195,6 +195,16 @@ impl Cluster {
         let running = || self.nodes_of(operator).filter(|node| self.machine(&Member::Node(*node)).is_up());
         status.phase == Phase::Ready
             && shards.all(|shard| running().any(|node| self.wiretap.is_serving(node, shard)))
+            && self.is_ready_now(operator).await
+    }
+
+    /// On an old link, a status may come from a process that has crashed since it sent it. To take that for the
+    /// new one's would let a further operator be struck while this one is still out. A new link has no such past.
+    async fn is_ready_now(&self, operator: OperatorId) -> bool {
+        let keys = [(operator, self.admin_key.clone())].into();
+        let Ok(admin) = Admin::new(&self.world.host(), &self.contacts, keys) else { return false };
+        let statuses = admin.statuses(Duration::from_secs(1)).await;
+        statuses.get(&operator).is_some_and(|status| status.phase == Phase::Ready)
     }
 }
 
