@@ -84,3 +84,4 @@ If you read only five, read 01, 21, 33, 40 and 71.
 | [109](109-state-belongs-to-a-key.md) | State belongs to a key |
 | [110](110-a-retired-rule.md) | A retired rule |
 | [107](107-what-a-release-is-and-who-sways-it.md) | What a release is, and who can sway it |
+| [108](108-checks-that-did-not-check.md) | Checks that did not check |
