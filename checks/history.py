@@ -168,6 +168,16 @@ class Run:
         return first
 
     @cached_property
+    def moved_us(self):
+        """By round, how far after the scheduled close any client was told that it closes, before its results."""
+        moved = {}
+        for event in self.events["moved"]:
+            round_ = event["round"]
+            if round_ in self.close_us and event["at_us"] <= self.first_news_us.get(round_, event["at_us"]):
+                moved[round_] = max(event["moved_to_us"] - self.close_us[round_], moved.get(round_, 0))
+        return moved
+
+    @cached_property
     def workload(self):
         return read_bids(self.conditions.workload) if self.conditions.workload else {}
 
@@ -393,7 +403,7 @@ def nothing_crashes(run):
 
 @rule
 def report_is_true(run):
-    """report.json counts the rows that the history has, and shows no shorter waits."""
+    """report.json counts the rows that the history has, and shows no shorter waits, even if a close moved."""
     sheets = [(sheet, len(run.bids[name])) for name, sheet in run.sheets.items() if sheet.sent]
     saved = [(sheet, rows) for sheet, rows in sheets if sheet.saved]
     for figure, counted in ("bids_sent", sheets), ("bids_saved", saved):
@@ -406,15 +416,22 @@ def report_is_true(run):
     for figure, wait_us in longest_us.items():
         if run.report[figure]["max"] * 1_000 < wait_us - 1:
             yield f"the longest {figure} is {run.report[figure]['max']}, and the history has {wait_us / 1_000}"
+    moved_us = max(run.moved_us.values(), default=0)
+    if run.report["close_moved_ms"] * 1_000 < moved_us - 1:
+        yield f"close_moved_ms is {run.report['close_moved_ms']}, and the history has {moved_us / 1_000}"
 
 
 @rule
 def timely(run):
-    """With at most two faulty, a bid due 1 s before the close is agreed. Without a clock, every bid is."""
-    if run.conditions.many_faulty and run.conditions.window_s:
-        return
+    """A bid due 1 s before the scheduled close is agreed, if at most two are faulty or an outage moved the close.
+    Without a clock, every bid is. With at most two faulty, no close moves."""
+    if not run.conditions.many_faulty:
+        yield from (f"the close of round {round_} moved, though five operators were sound" for round_ in run.moved_us)
+    is_promised_always = not (run.conditions.many_faulty and run.conditions.window_s)
     for name, sheet in run.sheets.items():
         if name in run.agreed or not sheet.sent:
+            continue
+        if not is_promised_always and sheet.sent["round"] not in run.moved_us:
             continue
         round_, due_us = sheet.sent["round"], min(sheet.due_us, default=sheet.sent["at_us"])
         if run.conditions.window_s and (moments := run.workload.get(run.bids[name][0])):
@@ -434,7 +451,7 @@ def summary(run):
     restarts = {tuple(seen) for receipt in run.events["receipt"] for seen in receipt["seen"]}
     return (
         f"{len(run.agreed)} sheets agreed and {late} late, {len(run.events['result'])} results of "
-        f"{len(run.listed)} auctions taken, {len(restarts)} restarts seen in receipts"
+        f"{len(run.listed)} auctions taken, {len(restarts)} restarts seen in receipts, {len(run.moved_us)} closes moved"
     )
 
 

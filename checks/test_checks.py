@@ -112,6 +112,17 @@ def late_by(early_s):
     return doctoring
 
 
+def close_moved(doctor):
+    round_ = doctor.last("sent")["round"]
+    doctor.add("moved", at_us=0, round=round_, moved_to_us=doctor.last("closes", round=round_)["close_us"] + 5_000)
+
+
+def late_despite_a_move(doctor):
+    late_by(1)(doctor)
+    close_moved(doctor)
+    doctor.assume(many_faulty=True)
+
+
 def sealed_twice(doctor):
     again = doctor.last("sent") | {"sheet": "f" * 16}
     doctor.events += [again, doctor.last("saved") | {"sheet": again["sheet"]}]
@@ -187,6 +198,9 @@ DOCTORINGS = [
     ("report_is_true", "bids_saved", lambda d: d.report(bids_saved=1)),
     ("report_is_true", "receipt_ms", lambda d: d.report(receipt_ms={"max": 0})),
     ("report_is_true", "close_to_result_ms", lambda d: d.report(close_to_result_ms={"max": 0})),
+    ("report_is_true", "close_moved_ms", close_moved),
+    ("timely", "five operators were sound", close_moved),
+    ("timely", "due 1.00 s before", late_despite_a_move),
     ("timely", "is not agreed", Doctor.make_late),
     ("timely", "due 1.00 s before", late_by(1)),
 ]

@@ -79,6 +79,8 @@ If you read only five, read 01, 21, 33, 40 and 71.
 | [94](94-three-paths-from-a-fresh-clone.md) | Three paths, from a fresh clone |
 | [95](95-reading-it-as-a-newcomer.md) | Reading it as a newcomer |
 | [96](96-the-last-check.md) | The last check |
+| [120](120-an-outage-moves-the-close.md) | An outage moves the close |
+| [121](121-late-bids-through-cheaters-books.md) | Late bids through cheaters' books |
 | [114](114-no-quota-loses-a-saved-sheet.md) | No quota loses a saved sheet |
 | [106](106-a-validator-that-agreed-with-itself.md) | A validator that agreed with itself |
 | [109](109-state-belongs-to-a-key.md) | State belongs to a key |

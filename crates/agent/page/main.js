@@ -65,7 +65,8 @@ function showStatus({ cluster, operators: { total, connected, needed }, window, 
   fill(byId("operators"), make(`span.${tone}`, pips(lit, total)), words ?? "Not connected");
   if (window && program) {
     closesAt = window.closes_in_ms === null ? null : performance.now() + window.closes_in_ms;
-    fill(byId("window"), `${roundName(program, window)} closes`, closesAt !== null && " in");
+    const moved = window.close_moved_ms > 0 ? ", extended after an outage," : "";
+    fill(byId("window"), `${roundName(program, window)}${moved} closes`, closesAt !== null && " in");
   } else if (!window && lastRound !== null) {
     closesAt = undefined;
     fill(byId("window"), `Retired after round ${lastRound}`);

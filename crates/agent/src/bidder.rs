@@ -138,24 +138,29 @@ impl Bidder {
     /// only as far as the operators take bids. `None` once a retired rule's last round is over.
     pub fn current(&self) -> Option<(Window, Time)> {
         let calendar = self.calendar.lock().0.clone();
-        let Calendar { open, schedule, .. } = calendar;
+        let open = calendar.open;
         let stages = self.stages();
         if calendar.retired_before(open.round).is_some() {
             return None;
         }
         let mut window = open;
-        while schedule.close_of(window, stages) <= self.host.now()
+        while calendar.close_of(window, stages) <= self.host.now()
             && window.next(stages).round < open.round + OPEN_ROUNDS
             && calendar.retired_before(window.next(stages).round).is_none()
         {
             window = window.next(stages);
         }
-        Some((window, schedule.close_of(window, stages)))
+        Some((window, calendar.close_of(window, stages)))
     }
 
     /// Set once the rule is retired.
     pub fn last_round(&self) -> Option<u64> {
         self.calendar.lock().0.last_round
+    }
+
+    /// How much later than by the schedule a window closes, because of an outage.
+    pub fn delay_of(&self, window: Window) -> Duration {
+        self.calendar.lock().0.delay_of(window, self.stages())
     }
 
     /// Refuses a window that is known to be over, or that is too far ahead.

@@ -47,6 +47,8 @@ struct OpenWindow {
     stage: u8,
     /// By this machine's clock. Null if the operators close windows by hand.
     closes_in_ms: Option<u64>,
+    /// How much later than by the schedule that is. It is 0 unless an outage has moved the close.
+    close_moved_ms: u64,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -86,6 +88,7 @@ impl Bidder {
     fn open_window(&self) -> Option<OpenWindow> {
         let (window, close) = self.current()?;
         let closes_in_ms = (close != Time::NEVER).then(|| close.since(self.host.now()).as_millis() as u64);
-        Some(OpenWindow { round: window.round, stage: window.stage, closes_in_ms })
+        let close_moved_ms = self.delay_of(window).as_millis() as u64;
+        Some(OpenWindow { round: window.round, stage: window.stage, closes_in_ms, close_moved_ms })
     }
 }

@@ -6,6 +6,7 @@
 
 use crate::{
     diary::{Errand, Filled, Note},
+    moves::MovedCloses,
     observer::{Event, Reporter},
     switchboard::Switchboard,
 };
@@ -59,6 +60,7 @@ pub(crate) enum News {
     Connected,
     Receipt(Box<Receipt>),
     Refused { sheets: Vec<SheetId>, reason: Refusal },
+    ClosesMoved(Vec<(Window, Time)>),
 }
 
 /// From the rest of the client.
@@ -70,6 +72,7 @@ pub(crate) enum Command {
     Report(u64, oneshot::Sender<Vec<Progress>>),
     /// The window's results are out, so every sheet of it has a fate that can be asked for.
     Published(Window),
+    MovedClose(Window, oneshot::Sender<Option<Time>>),
     ForgetBefore(u64),
 }
 
@@ -114,6 +117,7 @@ pub(crate) struct Courier {
     settled: BTreeMap<SheetId, (Arc<Filled>, Verdict)>,
     tracked: u64,
     headway: BTreeMap<OperatorId, Headway>,
+    moved_closes: MovedCloses,
     /// No pending sheet is due before this.
     next_due: Time,
 }
@@ -137,6 +141,7 @@ impl Courier {
             settled,
             tracked,
             headway,
+            moved_closes: MovedCloses::default(),
             next_due: Time::NEVER,
         }
     }
@@ -201,7 +206,9 @@ impl Courier {
                     self.next_due = Time::default();
                 }
             }
+            Command::MovedClose(window, answer) => drop(answer.send(self.moved_closes.get(window))),
             Command::ForgetBefore(round) => {
+                self.moved_closes.forget_before(round);
                 self.settled.retain(|_, (filled, _)| filled.sheet.header.shard.window.round >= round);
             }
         }
@@ -244,6 +251,23 @@ impl Courier {
                 sheets.iter().for_each(|id| self.note_refusal(operator, id, reason));
                 self.reporter.report(|| Event::Refusal { operator, sheets, reason });
             }
+            News::ClosesMoved(closes) => {
+                let witnesses = self.roster.committee().witnesses();
+                for (window, close) in self.moved_closes.hear(operator, closes, witnesses) {
+                    self.start_afresh(window);
+                    self.reporter.report(|| Event::CloseMoved { window, close });
+                }
+            }
+        }
+    }
+
+    /// The pauses have grown during the outage, and may now be longer than what is left of the window.
+    fn start_afresh(&mut self, window: Window) {
+        for pending in self.pending.values_mut().filter(|pending| pending.window() == window) {
+            pending.due = Time::default();
+            pending.pause = PAUSE_MIN / 2;
+            pending.hurried = 0;
+            self.next_due = Time::default();
         }
     }
 

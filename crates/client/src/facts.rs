@@ -49,7 +49,7 @@ pub(crate) async fn welcome(
 }
 
 impl Client {
-    /// The schedule, and a window that some honest operator has seen open or passed.
+    /// The schedule, the closes that outages have moved, and a window that some honest operator has seen open or passed.
     pub async fn calendar(&self) -> Calendar {
         let committee = self.committee();
         let judge = |answers: &Answers<Reply>| {
@@ -57,7 +57,8 @@ impl Client {
                 Reply::Calendar(calendar) => Some(calendar),
                 _ => None,
             });
-            let schedule = repeated(calendars.clone().map(|it| it.schedule), committee.witnesses())?;
+            let closes = calendars.clone().map(|it| (it.schedule, &it.moves));
+            let (schedule, moves) = repeated(closes, committee.witnesses())?;
             // On fewer words than these, cheaters could tell a bidder to stop bidding.
             let last_round =
                 repeated(calendars.clone().filter_map(|it| it.last_round), committee.witnesses());
@@ -65,7 +66,12 @@ impl Client {
             open.sort_unstable();
             // Of a quorum or more, this one has an honest answer at or above it, and one at or below.
             let middle = *open.get(open.len().checked_sub(committee.witnesses())?)?;
-            (open.len() >= committee.quorum()).then_some(Calendar { open: middle, schedule, last_round })
+            (open.len() >= committee.quorum()).then_some(Calendar {
+                open: middle,
+                schedule,
+                moves: moves.clone(),
+                last_round,
+            })
         };
         let is_answer = |reply: &Reply| matches!(reply, Reply::Calendar(_));
         self.0.board.ask_all(&Request::Calendar, is_answer).until(judge).await

@@ -16,6 +16,7 @@ mod diary;
 mod download;
 mod facts;
 mod line;
+mod moves;
 mod observer;
 mod opener;
 mod own_sheets;
@@ -35,7 +36,7 @@ pub use results::{Ending, Focus, Opened, Published};
 use bidding::Register;
 use bulkhead_engine::Engine;
 use bulkhead_host::{DiskError, Host, Task};
-use bulkhead_primitives::{Committee, Epoch, OperatorId, Party, Roster, SecretKey, Window, codec};
+use bulkhead_primitives::{Committee, Epoch, OperatorId, Party, Roster, SecretKey, Time, Window, codec};
 use bulkhead_protocol::{
     bidder::{Reply, Request, Welcome},
     genesis::Cluster,
@@ -209,6 +210,14 @@ impl Client {
         let (answer, progress) = oneshot::channel();
         self.0.courier.send(Command::Report(round, answer)).ok();
         progress.await.map_err(|_| Error::Stopped)
+    }
+
+    /// The later close that this client has been told of, if an outage has moved the window's. It is kept until
+    /// the round's results are marked as read. [`Event::CloseMoved`] tells of it at once.
+    pub async fn moved_close(&self, window: Window) -> Result<Option<Time>, Error> {
+        let (answer, close) = oneshot::channel();
+        self.0.courier.send(Command::MovedClose(window, answer)).ok();
+        close.await.map_err(|_| Error::Stopped)
     }
 
     /// Makes every receipt so far durable. They become so by themselves within a few seconds.

@@ -203,6 +203,7 @@ impl Line {
         match reply {
             Reply::Receipt(receipt) => self.tell_courier(News::Receipt(receipt)).await,
             Reply::Refused { sheets, reason } => self.tell_courier(News::Refused { sheets, reason }).await,
+            Reply::ClosesMoved(closes) => self.tell_courier(News::ClosesMoved(closes)).await,
             reply => {
                 self.board.deliver(self.operator, reply);
                 Some(())

@@ -15,7 +15,10 @@ pub struct Report {
     /// The operators against whom the log holds evidence.
     pub named: Vec<String>,
     pub receipt_ms: Percentiles,
+    /// From the scheduled close, even if an outage moved it.
     pub close_to_result_ms: Percentiles,
+    /// The furthest that an outage moved any close.
+    pub close_moved_ms: f64,
     pub and_gates: u64,
     pub operator_cpu_s: f64,
     pub operator_sent_bytes: u64,
@@ -35,6 +38,7 @@ pub struct RoundReport {
     pub bids_saved: u64,
     pub receipt_ms: Percentiles,
     pub close_to_result_ms: Percentiles,
+    pub close_moved_ms: f64,
 }
 
 /// What all of one operator's processes took, those that were killed among them.
@@ -56,6 +60,8 @@ pub struct Figures {
     pub receipt: Waits,
     /// One sample for each auction, at its slowest recipient.
     pub close_to_result: Waits,
+    /// The furthest that any client was told that a close had moved.
+    pub close_moved_us: u64,
 }
 
 impl Figures {
@@ -66,6 +72,7 @@ impl Figures {
         self.auctions += other.auctions;
         self.receipt.add(&other.receipt);
         self.close_to_result.add(&other.close_to_result);
+        self.close_moved_us = self.close_moved_us.max(other.close_moved_us);
     }
 }
 
@@ -78,6 +85,7 @@ impl Report {
             bids_saved: round.bids_saved,
             receipt_ms: round.receipt.percentiles(),
             close_to_result_ms: round.close_to_result.percentiles(),
+            close_moved_ms: round.close_moved_us as f64 / 1000.0,
         };
         Self {
             bids_sent: all.bids_sent,
@@ -86,6 +94,7 @@ impl Report {
             auctions: all.auctions,
             receipt_ms: all.receipt.percentiles(),
             close_to_result_ms: all.close_to_result.percentiles(),
+            close_moved_ms: all.close_moved_us as f64 / 1000.0,
             rounds: rounds.iter().map(summary).collect(),
             ..Self::default()
         }
@@ -140,6 +149,13 @@ impl std::fmt::Display for Report {
         writeln!(f, "auctions cleared  {auctions}, with {and_gates} AND gates")?;
         writeln!(f, "five receipts     {}", self.receipt_ms)?;
         write!(f, "close to result   {}", self.close_to_result_ms)?;
+        if self.close_moved_ms > 0.0 {
+            write!(
+                f,
+                "\nclose moved       by up to {:.0} ms after an outage, which the wait includes",
+                self.close_moved_ms
+            )?;
+        }
         if self.operator_cpu_s > 0.0 {
             let (sent, memory) = (self.operator_sent_bytes >> 20, self.operator_peak_rss_bytes >> 20);
             write!(f, "\noperators         {:.1} CPU-seconds in all; ", self.operator_cpu_s)?;

@@ -8,9 +8,11 @@
 //!    hold all of it, its seal goes to the log. The first five seals there make the agreed set.
 //! 4. **Coming back** (`recovery.rs`). After a restart the disk may be old or empty, so the operator adds
 //!    five peers' books to its own before it signs anything.
+//! 5. **Outages** (`outage.rs`). If bids could not be saved just before the close, the operator does not seal,
+//!    and asks the log to move the close.
 //!
-//! An [`Intake`] does no I/O and reads no clock. Its driver feeds it sheets, messages, ticks and changes of
-//! the ledger, and after each of those:
+//! An [`Intake`] does no I/O and reads no clock. Its driver feeds it the time, sheets, messages, ticks and
+//! changes of the ledger, and after each of those:
 //!
 //! - takes [`Intake::effects`] and carries them out, as best it can: anything that is lost is sent again;
 //! - unless a commit is under way, takes [`Intake::commit`], appends its records to the window's journal,
@@ -20,6 +22,7 @@
 
 mod copies;
 mod messages;
+mod outage;
 mod quota;
 mod receipts;
 mod recovery;
@@ -29,12 +32,14 @@ mod store;
 mod tests;
 
 pub use messages::{BookName, Message, Report};
+pub use outage::{Heartbeat, SILENCE_MAX, Testimony};
 pub use recovery::Start;
 pub use sealing::AgreedSet;
 
 use bulkhead_primitives::{OperatorId, Party, SecretKey, Shard, codec};
 use bulkhead_protocol::{
     bidder::Reply,
+    close::MoveClose,
     incarnation::{Life, Scope},
     ledger::Ledger,
     seal::HeldSeal,
@@ -43,6 +48,7 @@ use bulkhead_protocol::{
 use bytes::Bytes;
 use copies::Copies;
 use messages::Record;
+use outage::Outages;
 use rand_core::CryptoRng;
 use receipts::Waiting;
 use recovery::Recovery;
@@ -69,6 +75,8 @@ pub enum Effect {
     ToPeer(OperatorId, Message),
     ToBidder(Party, Reply),
     ToLog(HeldSeal),
+    /// For the log, too.
+    MoveClose(MoveClose),
     /// Once, after a restart: this disk again has all that the operator answers for in this window.
     Recovered,
     /// Once, when the log has fixed the window in every shard and all of this shard's sheets are here.
@@ -101,6 +109,7 @@ pub struct Intake {
     copies: Copies,
     waiting: Waiting,
     sealing: Sealing,
+    outages: Outages,
     /// `None` once the operator may sign.
     recovery: Option<Recovery>,
     next_commit: Commit,
@@ -125,6 +134,7 @@ impl Intake {
             copies: Copies::default(),
             waiting: Waiting::default(),
             sealing: Sealing::default(),
+            outages: Outages::default(),
             recovery: Recovery::after(start),
             next_commit: Commit::default(),
             effects: Vec::new(),
@@ -152,6 +162,7 @@ impl Intake {
                 }
             }
             Record::Copy { book, start, places } => self.copies.replay(book, start, &places, &self.store)?,
+            Record::Closed => self.sealing.closed = true,
         }
         Some(())
     }
@@ -183,11 +194,13 @@ impl Intake {
             Message::Held(hold) => self.take_hold(from, hold, ledger),
             Message::WantReport { life } => self.serve_report(from, life, ledger),
             Message::Report(report) => self.take_report(from, report, ledger),
+            Message::Heartbeat(heartbeat) => self.take_heartbeat(from, heartbeat),
         }
         self.advance(ledger);
     }
 
-    /// To be called when the log has taken a seal of this window, or an incarnation in this shard.
+    /// To be called when the log has taken a seal of this window or an incarnation in this shard, or has changed
+    /// the window's close.
     pub fn ledger_changed(&mut self, ledger: &Ledger) {
         self.follow_ledger(ledger);
         if !ledger.seals(self.seat.shard).is_empty() {
@@ -203,6 +216,7 @@ impl Intake {
         }
         self.announce_book(ledger);
         self.copies.tick(&mut self.next_commit);
+        self.tick_outages(ledger);
         if self.ticks.is_multiple_of(RETRY_TICKS) {
             self.press_seal(ledger);
             self.ask_for_reports(ledger);
@@ -238,6 +252,7 @@ impl Intake {
     fn advance(&mut self, ledger: &Ledger) {
         self.complete_copies(ledger);
         self.finish_recovery(ledger);
+        self.close_if_due(ledger);
         if self.recovery.is_none() {
             self.seal_and_hold(ledger);
             self.settle(ledger);

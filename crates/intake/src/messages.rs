@@ -1,5 +1,6 @@
 //! What counterparts send each other, and what goes into the journal.
 
+use crate::Heartbeat;
 use bulkhead_primitives::{OperatorId, Signed};
 use bulkhead_protocol::{
     incarnation::Life,
@@ -15,7 +16,7 @@ pub struct BookName {
     pub life: Life,
 }
 
-/// Only a hold is signed. The rest is believed as far as its sender is, or is checked against a seal.
+/// Only holds and reports of an outage are signed. The rest is believed as far as its sender is, or is checked against a seal.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
     /// Part of a book that is `sheets` long so far.
@@ -39,6 +40,7 @@ pub enum Message {
         life: Life,
     },
     Report(Report),
+    Heartbeat(Heartbeat),
 }
 
 /// "Any receipt that I have given without showing your new life is for a sheet in this much of my book."
@@ -65,4 +67,6 @@ pub(crate) enum Record {
         start: u32,
         places: Vec<u32>,
     },
+    /// This operator has stopped taking bids for good.
+    Closed,
 }

@@ -62,7 +62,7 @@ impl Intake {
     }
 
     fn is_receipting(&self) -> bool {
-        self.recovery.is_none() && !self.sealing.closed
+        self.recovery.is_none() && !self.sealing.closed && !self.outages.is_suspended
     }
 
     fn put_off(&mut self, party: Party, id: SheetId) {

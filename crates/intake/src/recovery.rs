@@ -58,6 +58,7 @@ impl Intake {
         };
         let Ok(earlier) = Self::open(self.seat.clone(), Start::Fresh, journal, ledger) else { return };
         recovery.start = Start::Restarted { grace };
+        self.sealing.closed |= earlier.sealing.closed;
         for (place, sheet) in (0..).zip(earlier.store.sheets()) {
             let ours = self.keep(sheet.clone());
             if earlier.book.members.contains(place) && !self.book.members.contains(ours) {

@@ -1,6 +1,6 @@
 //! From the close to the agreed set.
 //!
-//! Closing writes nothing to disk. If this process dies, its seal is either in the log before its next life
+//! Closing waits for no disk. If this process dies, its seal is either in the log before its next life
 //! begins, and that life then gives no receipts, or it is refused for ever, and the next life seals anew.
 
 use crate::{BookName, Effect, Intake, Message, copies::starts_with, store::Places};
@@ -57,7 +57,7 @@ enum Answer {
 }
 
 impl Intake {
-    /// Stops giving receipts: the window's time has come, by this operator's clock or its administrator.
+    /// Stops giving receipts for good, on the administrator's word and whatever outage there has been.
     pub fn close(&mut self, ledger: &Ledger) {
         self.sealing.closed = true;
         self.advance(ledger);
@@ -80,7 +80,6 @@ impl Intake {
                 self.sealing.claims.insert(from, Claim { seal, answer: Answer::NotYet });
             }
         }
-        self.sealing.closed |= self.sealing.claims.len() >= ledger.roster().committee().witnesses();
     }
 
     pub(crate) fn take_hold(&mut self, from: OperatorId, hold: Signed<Hold>, ledger: &Ledger) {

@@ -123,6 +123,7 @@ impl Bench {
                     self.refusals.extend(sheets.into_iter().map(|id| (id, reason)));
                 }
                 Effect::ToLog(seal) => self.log(&Entry::Seal(seal)),
+                Effect::MoveClose(wanted) => self.log(&Entry::MoveClose(wanted)),
                 Effect::Agreed(set) => {
                     self.nodes[operator].agreed =
                         Some(set.sheets.iter().map(|(_, sheet)| sheet.id()).collect());

@@ -195,7 +195,9 @@ fn wait_after_a_power_cut(operators: u8) -> anyhow::Result<Duration> {
 #[test]
 fn after_a_power_cut_five_operators_go_on_after_two_grace_periods_and_seven_after_one() {
     let (grace, moment) = (Policy::default().grace().unwrap(), Duration::from_millis(500));
-    for (operators, due) in [(5, 2 * grace), (7, grace)] {
+    // The close of round 0 moves by a second and its least time of 1.5 s, and round 1 then gets its own.
+    let bidding = Duration::from_secs(4);
+    for (operators, due) in [(5, 2 * grace + bidding), (7, grace + bidding)] {
         let wait = wait_after_a_power_cut(operators).unwrap();
         assert!((due..due + moment).contains(&wait), "{operators} operators took {wait:?}");
     }

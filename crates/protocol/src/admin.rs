@@ -131,6 +131,8 @@ pub struct DeploymentStatus {
     pub open: Window,
     /// When it closes, in microseconds of Unix time; `None` if it is closed by hand.
     pub closes: Option<u64>,
+    /// How much later than by the schedule that is, because of an outage.
+    pub close_moved_ms: u64,
     /// Set once the deployment is retired. After this round, `open` is a window that will never open.
     pub last_round: Option<u64>,
     pub auctions: u64,

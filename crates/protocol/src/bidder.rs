@@ -5,6 +5,7 @@
 //! Whatever can be large comes in [pages](crate::page).
 
 use crate::{
+    close::Moves,
     genesis::Genesis,
     motion::{Program, Schedule},
     page::PieceName,
@@ -13,9 +14,10 @@ use crate::{
     results::Excerpt,
     sheet::{Refusal, Sheet, SheetId},
 };
-use bulkhead_primitives::{AuctionId, DeploymentId, Epoch, Party, Shard, Window};
+use bulkhead_primitives::{AuctionId, DeploymentId, Epoch, Party, Shard, Time, Window};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use std::time::Duration;
 
 /// The largest request that a gateway takes.
 pub const MAX_REQUEST_BYTES: usize = 4 << 20;
@@ -121,6 +123,8 @@ pub enum Reply {
         bytes: Bytes,
     },
     Links(u32),
+    /// Unasked: the open windows that close later than the schedule says, because of an outage, and when.
+    ClosesMoved(Vec<(Window, Time)>),
 }
 
 /// What never changes about a party's place in a deployment.
@@ -137,6 +141,7 @@ pub struct Calendar {
     /// The earliest window that is not agreed.
     pub open: Window,
     pub schedule: Schedule,
+    pub moves: Moves,
     /// Set once the deployment is retired. After this round, `open` is a window that will never open.
     pub last_round: Option<u64>,
 }
@@ -145,5 +150,15 @@ impl Calendar {
     /// The deployment's last round, if `round` comes after it and so will never open.
     pub fn retired_before(&self, round: u64) -> Option<u64> {
         self.last_round.filter(|last| *last < round)
+    }
+
+    /// When a window that is not agreed closes: by the schedule, or later after an outage.
+    pub fn close_of(&self, window: Window, stages: u8) -> Time {
+        self.moves.close_of(&self.schedule, window, stages)
+    }
+
+    /// How much later than by the schedule that is.
+    pub fn delay_of(&self, window: Window, stages: u8) -> Duration {
+        self.close_of(window, stages).since(self.schedule.close_of(window, stages))
     }
 }

@@ -4,7 +4,7 @@
 //!
 //! - [`genesis`] founds a cluster, and a [`motion`] deploys a program, admits bidders and lists auctions.
 //! - A bidder sends a [`sheet`] to every operator, and gathers a [`receipt`] from five.
-//! - At the close each operator's [`seal`] goes into the log. The first five fix the agreed set.
+//! - At the [`close`] each operator's [`seal`] goes into the log. The first five fix the agreed set.
 //! - The operators compute the [`results`] from the [`standing`] bids, and five sign them.
 //! - Anyone may fetch the [`record`] of it all.
 //!
@@ -13,6 +13,7 @@
 
 pub mod admin;
 pub mod bidder;
+pub mod close;
 pub mod feed;
 #[cfg(any(test, feature = "fixtures"))]
 pub mod fixtures;

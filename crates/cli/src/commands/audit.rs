@@ -1,6 +1,6 @@
 use crate::files;
 use anyhow::{Result, ensure};
-use bulkhead_harness::record::PublicRecord;
+use bulkhead_harness::record::{PublicRecord, ThinlyHeld};
 use bulkhead_protocol::genesis::Cluster;
 use std::{io::Write, path::PathBuf};
 
@@ -39,5 +39,20 @@ pub fn run(arguments: Arguments) -> Result<()> {
     writeln!(out, "windows  {}, with {} results", found.windows, found.results)?;
     writeln!(out, "bids     {}, on {} sheets", found.bids, found.sheets)?;
     let named: Vec<_> = found.named.into_iter().chain(found.named_bidders).collect();
-    Ok(writeln!(out, "named    {}", if named.is_empty() { "nobody".into() } else { named.join(", ") })?)
+    writeln!(out, "named    {}", if named.is_empty() { "nobody".into() } else { named.join(", ") })?;
+    if !found.thinly_held.is_empty() {
+        writeln!(
+            out,
+            "\nThese sheets count on so few books that cheaters could have taken them after the close."
+        )?;
+        writeln!(out, "An honest sheet that raced the close, or an outage, looks the same.")?;
+    }
+    for ThinlyHeld { round, stage, sheet, party, books, .. } in &found.thinly_held {
+        writeln!(
+            out,
+            "round {round}, stage {stage}: sheet {sheet} of {party}, in the books of {}",
+            books.join(", ")
+        )?;
+    }
+    Ok(())
 }

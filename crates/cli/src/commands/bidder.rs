@@ -1,6 +1,6 @@
 use crate::{files, home, print_line, tables, values::seconds};
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use bulkhead_client::{Client, Ending, Error, Fate, Focus, Order, Published};
+use bulkhead_client::{Client, Ending, Error, Event, Fate, Focus, Order, Published};
 use bulkhead_host::{Host, Runtime, Threads};
 use bulkhead_language::interface::Interface;
 use bulkhead_primitives::{AuctionId, Time, Window};
@@ -8,7 +8,9 @@ use bulkhead_protocol::bidder::{Calendar, Interest};
 use bulkhead_workload::table;
 use serde_json::{Value as Json, json};
 use std::{
+    io::Write,
     path::{Path, PathBuf},
+    sync::Arc,
     time::Duration,
 };
 
@@ -101,14 +103,26 @@ pub fn run(arguments: Arguments) -> Result<()> {
         let key = home::create(&home, &files::read_toml(cluster)?, deployment)?;
         return print_line(key);
     }
-    let (config, _lock) = home::open(&home)?;
+    let (mut config, _lock) = home::open(&home)?;
     let runtime = Runtime::new(Threads { light: 1, heavy: 1 })?;
     let host = runtime.host(&home);
+    let clock = host.clone();
+    config.observer = Some(Arc::new(move |_, event| tell_of_move(&event, clock.now())));
     runtime.block_on(async {
         let client = host.timeout(patience, Client::start(host.clone(), config)).await;
         let client = client.context("too few operators answer; is the cluster running?")??;
         Bidder { host, client, round, patience }.act(action).await
     })
+}
+
+/// On standard error, since standard output is for JSON.
+fn tell_of_move(event: &Event, now: Time) {
+    if let Event::CloseMoved { window, close } = event {
+        let Window { round, stage, .. } = window;
+        let seconds = close.since(now).as_secs();
+        let news = format!("after an outage, round {round}, stage {stage} takes bids for {seconds} s more");
+        writeln!(std::io::stderr(), "note: {news}").ok();
+    }
 }
 
 fn describe(fate: Option<Fate>) -> String {
@@ -155,9 +169,9 @@ impl Bidder {
     /// The chosen round's window for this stage, or else the first that has not closed; and when it closes.
     async fn window(&self, stage: Option<u8>) -> Result<(Window, Time)> {
         let calendar = self.patiently(self.client.calendar()).await?;
-        let Calendar { open, schedule, .. } = calendar;
+        let open = calendar.open;
         let stages = self.client.program().form.stages;
-        let close = |window| schedule.close_of(window, stages);
+        let close = |window| calendar.close_of(window, stages);
         let mut window = Window { stage: stage.unwrap_or(stages - 1), ..open };
         if let Some(round) = self.round {
             window.round = round;

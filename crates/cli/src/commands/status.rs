@@ -111,15 +111,16 @@ fn peer(peer: &PeerStatus) -> String {
     }
 }
 
-fn deployment(
-    DeploymentStatus { name, open, closes, last_round, auctions, published, .. }: &DeploymentStatus,
-    now: Time,
-) -> String {
-    let state = match closes.map(|unix_micros| Time { unix_micros }) {
+fn deployment(status: &DeploymentStatus, now: Time) -> String {
+    let DeploymentStatus { name, open, closes, close_moved_ms, last_round, auctions, published, .. } = status;
+    let mut state = match closes.map(|unix_micros| Time { unix_micros }) {
         None => "is open until `admin close`".into(),
         Some(close) if close > now => format!("closes in {} s", close.since(now).as_secs()),
         Some(close) => format!("has been waiting for seals for {} s", now.since(close).as_secs()),
     };
+    if *close_moved_ms > 0 {
+        state += &format!(" (an outage moved its close by {} s)", close_moved_ms.div_ceil(1_000));
+    }
     let results = published.map_or("no results yet".into(), |window| {
         format!("results up to round {}, stage {}", window.round, window.stage)
     });

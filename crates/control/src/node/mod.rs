@@ -134,6 +134,10 @@ impl Node {
             match &entry {
                 Entry::Incarnation(incarnation) => self.incarnated(incarnation).await?,
                 Entry::Motion(_) => self.open_series(),
+                Entry::MoveClose(moved) => {
+                    let close_us = moved.new_close().unix_micros;
+                    tracing::info!(path = "close-moved", shard = %moved.shard, close_us, "an outage has moved a close");
+                }
                 Entry::Epoch(new) => self.epoch_began(new.statement.epoch),
                 _ => {}
             }

@@ -154,6 +154,13 @@ impl Crowd {
         host.compute(move || collate(&engine, round, dealt.auctions, &heard, saved, figures)).await
     }
 
+    /// How much later than `scheduled` the clients were told that a window closes.
+    async fn delay_of(&self, window: Window, scheduled: Time) -> Result<Duration> {
+        let told = try_join_all(self.clients.iter().map(|client| client.moved_close(window))).await?;
+        let latest = told.into_iter().flatten().max();
+        Ok(latest.unwrap_or(scheduled).since(scheduled))
+    }
+
     fn play_window(
         self: Arc<Self>,
         window: Window,
@@ -182,7 +189,9 @@ impl Crowd {
                 if let Some((_, close)) = span {
                     play.tell(Happening::Closes { window, at: close });
                     let (bidding, results) = play.by(close, try_join(bidding, hearing)).await?;
-                    return Ok((Bidding::sum(bidding), Heard { close, results }));
+                    let mut bidding = Bidding::sum(bidding);
+                    bidding.figures.close_moved_us = self.delay_of(window, close).await?.as_micros() as u64;
+                    return Ok((bidding, Heard { close, results }));
                 }
                 let bidding = Bidding::sum(play.by(host.now(), bidding).await?);
                 let close = bidding.last_verdict.unwrap_or(host.now());

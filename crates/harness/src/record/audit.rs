@@ -12,6 +12,7 @@ use bulkhead_protocol::{
     ledger::{Deployment, Ledger},
     record::Record,
     results::AuctionResult,
+    sheet::SheetId,
     standing::{Line, resolve},
 };
 use serde::Serialize;
@@ -34,6 +35,23 @@ pub struct Findings {
     pub results: u64,
     pub named: Vec<String>,
     pub named_bidders: BTreeSet<String>,
+    /// The sheets that count although fewer than t + 1 of the sealed books have them.
+    pub thinly_held: Vec<ThinlyHeld>,
+}
+
+/// A sheet of which the record cannot show that an honest operator had it before the close.
+///
+/// That is no proof of anything: an honest sheet that races the close or an outage looks the same. But a sheet that
+/// cheating operators took after the close is among these, unless an honest one restarted and adopted their books.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+pub struct ThinlyHeld {
+    pub round: u64,
+    pub stage: u8,
+    pub shard: u16,
+    pub sheet: SheetId,
+    pub party: String,
+    /// The operators whose sealed books have it.
+    pub books: Vec<String>,
 }
 
 impl PublicRecord {
@@ -77,6 +95,7 @@ impl PublicRecord {
                 let checked = check_shard(shard, ledger, deployment, engine);
                 checked.with_context(|| format!("shard {} is unsound", shard.shard()))?;
                 findings.count(shard, engine);
+                findings.thinly_held.extend(thinly_held(shard, ledger, engine));
             }
             super::state::check(window, engine, &mut state_keys)
                 .with_context(|| format!("the lasting state of {} is unsound", head.window))?;
@@ -94,6 +113,31 @@ impl Findings {
         let named = shard.results.iter().flat_map(|result| &result.named);
         self.named_bidders.extend(named.map(|party| engine.interface().party_name(*party)));
     }
+}
+
+/// The record has been verified, so each place in a book is that of a sheet.
+fn thinly_held(record: &Record, ledger: &Ledger, engine: &Engine) -> Vec<ThinlyHeld> {
+    let mut holders = vec![BTreeSet::new(); record.sheets.len()];
+    for (book, seal) in record.books.iter().zip(&record.seals) {
+        for place in book {
+            holders[*place as usize].insert(seal.signer);
+        }
+    }
+    let shard = record.shard();
+    let mut found = Vec::new();
+    for (sheet, holders) in record.sheets.iter().zip(holders) {
+        if holders.len() < ledger.roster().committee().witnesses() {
+            found.push(ThinlyHeld {
+                round: shard.window.round,
+                stage: shard.window.stage,
+                shard: shard.index,
+                sheet: sheet.id(ledger.roster().genesis()),
+                party: engine.interface().party_name(sheet.header.party),
+                books: holders.iter().map(OperatorId::to_string).collect(),
+            });
+        }
+    }
+    found
 }
 
 fn check_shard(record: &Record, ledger: &Ledger, deployment: &Deployment, engine: &Engine) -> Result<()> {

@@ -6,7 +6,7 @@ mod audit;
 mod files;
 mod state;
 
-pub use audit::Findings;
+pub use audit::{Findings, ThinlyHeld};
 
 use anyhow::{Context, Result, ensure};
 use bulkhead_client::{Admin, Client};

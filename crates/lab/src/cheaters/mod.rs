@@ -11,6 +11,7 @@ pub mod bidders;
 mod books;
 mod double_seal;
 mod early_seal;
+mod false_outage;
 mod favour;
 mod fickle;
 mod flood;
@@ -79,4 +80,5 @@ cheats! {
     "slander" => slander::Slander from 100_000,
     "sore-loser" => sore_loser::SoreLoser from 100_000,
     "spoil-seeds" => spoil_seeds::SpoilSeeds from 100_000,
+    "false-outage" => false_outage::FalseOutage from 500_000,
 }

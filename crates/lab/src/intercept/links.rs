@@ -24,6 +24,10 @@ pub struct Line {
 }
 
 impl Line {
+    pub fn is_same(&self, other: &Self) -> bool {
+        self.writer.ptr_eq(&other.writer)
+    }
+
     /// Sends the peer a message of the meddler's own, unless the link has ended. No meddler sees it.
     pub fn send(&self, message: &Message) {
         if let Some(writer) = self.writer.upgrade() {

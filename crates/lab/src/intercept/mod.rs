@@ -100,6 +100,12 @@ impl Insider {
         }
     }
 
+    /// The index of the shard whose counterpart is at the other end of a line.
+    pub fn shard_served_on(&self, line: &Line) -> Option<u16> {
+        let (&(_, index, _), _) = self.counterparts.iter().find(|(_, known)| known.is_same(line))?;
+        Some(index)
+    }
+
     /// From a worker to the log. The control node checks no signatures of its own workers'.
     pub fn submit(&self, entry: Entry) {
         self.control.iter().for_each(|line| line.send(&Message::Report(Report::Submit(entry.clone()))));

@@ -1,6 +1,6 @@
 //! The machines of a simulation, and the real code that boots on each.
 
-use super::{bidder::Bidder, history::History, scenario::Scenario, wiretap::Wiretap};
+use super::{bidder::Bidder, closes::CloseChecker, history::History, scenario::Scenario, wiretap::Wiretap};
 use crate::intercept::{Identity, Interceptor};
 use bulkhead_client::Admin;
 use bulkhead_harness::local::Node;
@@ -21,6 +21,7 @@ pub struct Cluster {
     pub admin: Admin,
     pub history: History,
     wiretap: Wiretap,
+    closes: CloseChecker,
     keys: Vec<SecretKey>,
     admin_key: SecretKey,
     pub bidders: Mutex<Vec<Arc<Bidder>>>,
@@ -69,6 +70,7 @@ impl Cluster {
         let admin = Admin::of_all(&world.host(), &contacts, &admin_key)?;
         world.set_weather(scenario.weather.clone());
         let (wiretap, (bidders, proposed, finished)) = (Wiretap::new(history.clone()), Default::default());
+        let closes = CloseChecker::new(history.clone(), &scenario);
         let cluster = Self {
             world,
             scenario,
@@ -76,6 +78,7 @@ impl Cluster {
             admin,
             history,
             wiretap,
+            closes,
             keys,
             admin_key,
             bidders,
@@ -138,7 +141,7 @@ impl Cluster {
         let (interceptor, host) = Interceptor::wrap(host, identity).expect("the key is an operator's");
         let mut meddlers = match self.scenario.cheats.get(&operator) {
             Some(cheats) => cheats.iter().map(|cheat| cheat.meddler()).collect(),
-            None => vec![self.wiretap.on(Node { operator, worker })],
+            None => vec![self.wiretap.on(Node { operator, worker }), self.closes.listener()],
         };
         meddlers.extend(self.scenario.meddlers.iter().map(|make| make()));
         interceptor.set_meddlers(meddlers);

@@ -2,10 +2,11 @@
 //!
 //! A seed draws a `scenario`. Its `cluster` is founded, deploys each `exchange`, and clears at least three
 //! rounds for its `bidder`s while `faults` strike. Then the faults stop, though cheaters go on and the dead
-//! stay dead, and all must finish. What can be seen to go wrong at once is caught by the `wiretap` and the
-//! `history`. The rest of the `promises` are checked after an `inspection` of the public record.
+//! stay dead, and all must finish. What can be seen to go wrong at once is caught by the `wiretap`, the
+//! `history` and `closes`. The rest of the `promises` are checked after an `inspection` of the public record.
 
 mod bidder;
+mod closes;
 mod cluster;
 pub mod command;
 mod exchange;

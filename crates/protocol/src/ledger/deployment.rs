@@ -2,11 +2,12 @@
 
 use super::{Rejection, require};
 use crate::{
+    close::{MOVES_MAX, MoveClose, Moves},
     motion::{Bidder, Program, Schedule},
     seal::Seal,
 };
 use bulkhead_primitives::{
-    AuctionId, DeploymentId, Epoch, OperatorId, Party, PublicKey, Shard, Signed, Time, Window,
+    AuctionId, Committee, DeploymentId, Epoch, OperatorId, Party, PublicKey, Shard, Signed, Time, Window,
 };
 use serde::{Deserialize, Serialize};
 use std::{
@@ -23,6 +24,7 @@ pub struct Deployment {
     pub id: DeploymentId,
     pub program: Program,
     pub schedule: Schedule,
+    moves: Moves,
     admissions: Arc<BTreeMap<Party, Admission>>,
     parties: Arc<BTreeMap<[u8; 32], Party>>,
     listings: BTreeMap<u64, Arc<Vec<Vec<u64>>>>,
@@ -62,6 +64,7 @@ impl Deployment {
             id,
             program,
             schedule,
+            moves: Moves::default(),
             admissions: Arc::default(),
             parties: Arc::default(),
             listings: BTreeMap::new(),
@@ -110,8 +113,24 @@ impl Deployment {
         window.next(self.program.form.stages)
     }
 
+    /// When a window that is not agreed closes: by the schedule, or later after an outage.
     pub fn close_of(&self, window: Window) -> Time {
-        self.schedule.close_of(window, self.program.form.stages)
+        self.moves.close_of(&self.schedule, window, self.program.form.stages)
+    }
+
+    pub fn moves(&self) -> &Moves {
+        &self.moves
+    }
+
+    /// Whether a window closes later than the schedule says.
+    pub fn has_moved(&self, window: Window) -> bool {
+        self.close_of(window) > self.schedule.close_of(window, self.program.form.stages)
+    }
+
+    /// The open windows that close later than the schedule says, and when.
+    pub fn moved_closes(&self) -> Vec<(Window, Time)> {
+        let moved = self.windows().filter(|window| *window >= self.first_open && self.has_moved(*window));
+        moved.map(|window| (window, self.close_of(window))).collect()
     }
 
     /// Final for any round that is not in the future.
@@ -215,6 +234,33 @@ impl Deployment {
         self.retired = true;
     }
 
+    /// The administrators' word overrides any move.
+    pub(super) fn reschedule(&mut self, schedule: Schedule) {
+        self.schedule = schedule;
+        self.moves = Moves::default();
+    }
+
+    pub(super) fn allows_move(&self, wanted: &MoveClose, committee: Committee) -> Result<(), Rejection> {
+        let Shard { window, index } = wanted.shard;
+        require(
+            window.stage < self.program.form.stages && index < self.program.shards,
+            "there is no such shard",
+        )?;
+        require(self.stand(window) == Stand::Open, "the window is not open")?;
+        // Five operators have closed before one seal gets in, so too few are left to take bids.
+        require(self.seals(wanted.shard).is_empty(), "the shard has been sealed")?;
+        require(self.moves.times(window) < MOVES_MAX, "the close has moved as often as it may")?;
+        let close = self.close_of(window);
+        if !wanted.is_sufficient(close, committee) {
+            return Err(Rejection::Unsigned);
+        }
+        require(wanted.new_close() > close, "a close can only move to a later time")
+    }
+
+    pub(super) fn move_close(&mut self, window: Window, close: Time) {
+        self.moves.add(window, close);
+    }
+
     pub(super) fn allows_seal(
         &self,
         shard: Shard,
@@ -236,6 +282,7 @@ impl Deployment {
         while (0..self.program.shards).all(|index| self.seals(self.first_open.shard(index)).len() == quorum) {
             self.first_open = self.after(self.first_open);
         }
+        self.moves.drop_spent(&self.schedule, self.first_open, self.program.form.stages);
         let horizon = self.first_open.round + OPEN_ROUNDS;
         if horizon > self.first_future_round && !self.retired {
             if epoch != self.epoch_of(self.first_future_round) {

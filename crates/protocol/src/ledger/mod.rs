@@ -13,6 +13,7 @@ pub use deployment::{Admission, Deployment, OPEN_ROUNDS, Stand};
 pub use succession::{Process, Succession};
 
 use crate::{
+    close::MoveClose,
     genesis::{Genesis, NewEpoch, Unanimous},
     incarnation::{Incarnation, Life, Scope},
     motion::{Change, Motion},
@@ -32,6 +33,7 @@ pub enum Entry {
     Incarnation(Signed<Incarnation>),
     Seal(HeldSeal),
     Evidence(Box<Evidence>),
+    MoveClose(MoveClose),
 }
 
 /// Why an entry has no effect.
@@ -188,6 +190,9 @@ impl Ledger {
             Entry::Seal(HeldSeal { seal, holds }) => {
                 seal.verify(&self.roster) && holds.iter().all(|hold| hold.verify(&self.roster))
             }
+            Entry::MoveClose(MoveClose { reports, .. }) => {
+                reports.iter().all(|report| report.verify(&self.roster))
+            }
             Entry::Evidence(evidence) => evidence.check(&self.roster) == Some(evidence.accused()),
         }
     }
@@ -207,6 +212,9 @@ impl Ledger {
                 is_next(statement.life, self.life(statement.scope, *signer))
             }
             Entry::Seal(held) => self.allows_seal(held),
+            Entry::MoveClose(wanted) => {
+                self.known(wanted.shard.window.deployment)?.allows_move(wanted, self.roster.committee())
+            }
             Entry::Evidence(evidence) if self.named().contains(&evidence.accused()) => {
                 Err(Rejection::Repeated)
             }
@@ -286,6 +294,10 @@ impl Ledger {
                 let deployment = &mut state.deployments[seal.statement.shard.window.deployment as usize];
                 deployment.add_seal(seal.clone(), self.roster.committee().quorum(), epoch);
             }
+            Entry::MoveClose(wanted) => {
+                let window = wanted.shard.window;
+                state.deployments[window.deployment as usize].move_close(window, wanted.new_close());
+            }
             Entry::Evidence(evidence) => drop(state.named.insert(evidence.accused())),
         }
     }
@@ -302,7 +314,9 @@ fn enact_change(deployments: &mut Vec<Deployment>, change: &Change, epoch: Epoch
         Change::List { deployment, round, parameters, .. } => {
             deployments[*deployment as usize].list(*round, parameters);
         }
-        Change::Reschedule { deployment, schedule } => deployments[*deployment as usize].schedule = *schedule,
+        Change::Reschedule { deployment, schedule } => {
+            deployments[*deployment as usize].reschedule(*schedule)
+        }
         Change::Retire { deployment } => deployments[*deployment as usize].retire(),
     }
 }

@@ -1,9 +1,13 @@
 use super::*;
 use crate::{
+    close::{Moves, OutageReport},
     fixtures::*,
+    motion::Schedule,
     receipt::{Basis, Promise, Receipt, Tally},
     sheet::{Header, Refusal},
 };
+use bulkhead_primitives::Time;
+use std::time::Duration;
 
 const FIRST: Window = Window { deployment: 0, round: 0, stage: 0 };
 
@@ -142,4 +146,64 @@ fn a_round_lists_each_key_of_lasting_state_once() {
         Err(Rejection::Invalid("an auction's key does not fit its type"))
     );
     assert_eq!(list(1, 0, &[[2, 7]]), Ok(()));
+}
+
+const SECOND: Duration = Duration::from_secs(1);
+const CLOSE: Time = Time { unix_micros: 1 << 40 };
+
+/// Rounds of 20 s, whose least time is 10 s.
+fn ledger_by_the_clock() -> Ledger {
+    let mut ledger = ledger(1);
+    let schedule = Schedule { round: 0, close: CLOSE, period: 20 * SECOND };
+    ledger.apply(&motion(&ledger, Change::Reschedule { deployment: 0, schedule })).unwrap();
+    ledger
+}
+
+/// Operator `i` proposes a close `delays_s[i]` later. The first `unsealed` have not sealed.
+fn move_close(ledger: &Ledger, delays_s: &[u32], unsealed: u8) -> Entry {
+    let shard = FIRST.shard(0);
+    let close = ledger.deployments()[0].close_of(FIRST);
+    let mut reports = Vec::new();
+    for (signer, delay_s) in (0..).zip(delays_s) {
+        let proposed = close + *delay_s * SECOND;
+        let report = OutageReport { shard, close, proposed, has_sealed: signer >= unsealed };
+        reports.push(sign(ledger, OperatorId(signer), report));
+    }
+    Entry::MoveClose(MoveClose { shard, reports })
+}
+
+#[test]
+fn a_move_takes_five_reports_three_of_them_unsealed_and_no_seal_in_the_log() {
+    let mut ledger = ledger_by_the_clock();
+    assert!(ledger.allows(&move_close(&ledger, &[9; 4], 4)).is_err());
+    assert!(ledger.allows(&move_close(&ledger, &[9; 5], 2)).is_err());
+    assert!(ledger.allows(&move_close(&ledger, &[0; 5], 5)).is_err());
+    let sufficient = move_close(&ledger, &[9; 5], 3);
+    assert_eq!(ledger.allows(&sufficient), Ok(()));
+    seal(&mut ledger, FIRST.shard(0), 6..7);
+    assert!(ledger.allows(&sufficient).is_err());
+}
+
+#[test]
+fn reports_serve_once_and_a_close_moves_three_times_to_their_median() {
+    let mut ledger = ledger_by_the_clock();
+    for _ in 0..3 {
+        let entry = move_close(&ledger, &[9_999, 9_999, 7, 8, 9], 5);
+        assert_eq!(ledger.apply(&entry), Ok(()));
+        assert!(ledger.apply(&entry).is_err());
+    }
+    assert!(ledger.apply(&move_close(&ledger, &[9; 5], 5)).is_err());
+    assert_eq!(ledger.deployments()[0].close_of(FIRST), CLOSE + 27 * SECOND);
+}
+
+#[test]
+fn later_windows_close_their_least_time_apart_until_the_schedule_has_caught_up() {
+    let mut ledger = ledger_by_the_clock();
+    ledger.apply(&move_close(&ledger, &[35; 5], 5)).unwrap();
+    for (round, expected_s) in (0..).zip([35, 45, 55, 65, 80, 100]) {
+        let window = Window { round, ..FIRST };
+        assert_eq!(ledger.deployments()[0].close_of(window), CLOSE + expected_s * SECOND);
+        seal(&mut ledger, window.shard(0), 0..5);
+    }
+    assert_eq!(*ledger.deployments()[0].moves(), Moves::default());
 }

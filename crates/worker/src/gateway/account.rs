@@ -128,7 +128,7 @@ impl Account {
         }
     }
 
-    /// Passes on a sibling's reply.
+    /// Sends a reply on the party's links to this worker, and not through any sibling.
     pub fn relay(&self, frame: &Bytes) {
         self.charge(frame.len());
         for outlet in &*self.outlets.lock() {

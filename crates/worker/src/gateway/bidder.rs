@@ -37,6 +37,10 @@ pub async fn attend(gateway: Arc<Gateway>, incoming: Incoming) {
         link.sender.send(frame);
     };
     answer(&welcome);
+    let moved_closes = worker.view().deployment(account.deployment).moved_closes();
+    if !moved_closes.is_empty() {
+        answer(&Reply::ClosesMoved(moved_closes));
+    }
     while let Some(frame) = link.receiver.recv().await {
         account.charge_request(&frame);
         let debt = account.debt();
@@ -85,6 +89,7 @@ fn fact(view: &View, account: &Account, request: Request) -> Option<Reply> {
         Request::Calendar => Some(Reply::Calendar(Calendar {
             open: deployment.first_open(),
             schedule: deployment.schedule,
+            moves: deployment.moves().clone(),
             last_round: deployment.last_round(),
         })),
         Request::PadKeys { epoch } => {

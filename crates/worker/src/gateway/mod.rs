@@ -6,6 +6,7 @@
 
 mod account;
 mod bidder;
+mod moves;
 mod relay;
 
 pub use account::{Account, Allowance, Room};
@@ -48,6 +49,7 @@ impl Gateway {
 pub async fn listen(worker: Arc<Worker>, mut listener: Listener) {
     let gateway = Arc::new(Gateway { worker, accounts: Mutex::default(), siblings: Default::default() });
     let worker = &gateway.worker;
+    let _announcing = worker.host.spawn(moves::announce(gateway.clone()));
     let mut links = BTreeMap::<Option<PublicKey>, VecDeque<Task>>::new();
     loop {
         let incoming = listener.accept().await;

@@ -34,7 +34,10 @@ pub enum Mail {
     Peer(OperatorId, Message, Room),
     /// The journal that a sibling kept of this window, before the shard moved here, and its grace period.
     Inherit(Vec<Bytes>, Option<Duration>),
+    /// The administrator has closed the window.
     Close,
+    /// The clock has reached the window's close.
+    Due,
     /// The window's record is stored, so its journal can go.
     Finish,
 }
@@ -99,6 +102,7 @@ pub async fn run(
             }
             () = &mut tick => {
                 tick = worker.host.sleep(TICK);
+                clerk.look_at_ledger();
                 if clerk.checks.has_backlog() {
                     clerk.intake.note_backlog();
                 }
@@ -144,6 +148,7 @@ impl Clerk {
 
     fn look_at_ledger(&mut self) {
         let before = std::mem::replace(&mut self.view, self.live.post.worker.view());
+        self.intake.set_time(self.live.post.worker.host.now(), &self.view.ledger);
         if before.ledger.height() != self.view.ledger.height() {
             self.intake.ledger_changed(&self.view.ledger);
         }
@@ -175,6 +180,7 @@ impl Clerk {
             }
             Mail::Inherit(journal, grace) => self.intake.inherit(&journal, grace, ledger),
             Mail::Close => self.intake.close(ledger),
+            Mail::Due => self.intake.close_by_clock(ledger),
             Mail::Finish => self.finished = true,
         }
     }
@@ -217,6 +223,7 @@ impl Clerk {
                     tracing::debug!(shard = %post.shard(window), "our seal is held");
                     post.worker.report(&Report::Submit(Entry::Seal(seal)));
                 }
+                Effect::MoveClose(wanted) => post.worker.report(&Report::Submit(Entry::MoveClose(wanted))),
                 Effect::Recovered => mailbox.progress.update(|progress| progress.recovered = true),
                 Effect::Agreed(agreed) => {
                     tracing::debug!(shard = %agreed.shard, sheets = agreed.sheets.len(), "agreed");

@@ -26,6 +26,7 @@ use bulkhead_protocol::{
     results::{Cleared, Publication},
 };
 use std::{
+    convert::Infallible,
     future::pending,
     sync::{Arc, OnceLock},
     time::Duration,
@@ -120,17 +121,14 @@ impl Live {
         tokio::select! {
             biased;
             () = ordered => {}
-            () = self.scheduled_close() => {}
+            never = self.follow_clock() => match never {},
         }
-        post.live
-            .until(|live| {
-                live.keys().next().is_none_or(|oldest| oldest.round + BACKLOG_ROUNDS > window.round)
-            })
-            .await;
+        self.backlog_is_short().await;
         self.mailbox.desk.send(Mail::Close).await.ok();
     }
 
-    async fn scheduled_close(&self) {
+    /// Wakes the desk when the close comes, and again whenever the log has moved it. The intake then decides.
+    async fn follow_clock(&self) -> Infallible {
         let (post, worker) = (&self.post, &self.post.worker);
         // A later stage's bids answer the results of the one before, however late those are.
         if let Some(previous) = post.previous(self.window).filter(|_| self.window.stage > 0) {
@@ -139,12 +137,25 @@ impl Live {
         }
         loop {
             let close = worker.view().deployment(post.deployment).close_of(self.window);
+            let changed =
+                worker.view.until(|view| view.deployment(post.deployment).close_of(self.window) != close);
+            let wake_desk = async {
+                worker.host.sleep_until(close).await;
+                self.backlog_is_short().await;
+                self.mailbox.desk.send(Mail::Due).await.ok();
+                pending().await
+            };
             tokio::select! {
                 biased;
-                () = worker.view.until(|view| view.deployment(post.deployment).close_of(self.window) != close) => {}
-                () = worker.host.sleep_until(close) => return,
+                () = changed => {}
+                () = wake_desk => {}
             }
         }
+    }
+
+    async fn backlog_is_short(&self) {
+        let is_recent = |oldest: &Window| oldest.round + BACKLOG_ROUNDS > self.window.round;
+        self.post.live.until(|live| live.keys().next().is_none_or(is_recent)).await;
     }
 
     /// Never returns if our results are not the published ones.

@@ -1,0 +1,72 @@
+//! Reports an outage in every rush, while it takes bids as usual, and proposes a close that is a day away.
+//!
+//! It puts whatever reports it has heard to the log: as they are, and made up to a quorum with signatures of its own.
+
+use crate::intercept::{Insider, Line, Meddler, Message};
+use bulkhead_intake::{Heartbeat, Message as Intake, Testimony};
+use bulkhead_primitives::{OperatorId, Shard, Signed};
+use bulkhead_protocol::{
+    close::{MoveClose, OutageReport},
+    ledger::Entry,
+};
+use bulkhead_worker::wire::Note;
+use std::{collections::BTreeMap, time::Duration};
+
+const DAY: Duration = Duration::from_secs(24 * 60 * 60);
+
+type Reports = BTreeMap<OperatorId, Signed<OutageReport>>;
+
+#[derive(Default)]
+pub struct FalseOutage {
+    heard: BTreeMap<Shard, Reports>,
+}
+
+impl Meddler for FalseOutage {
+    fn incoming(&mut self, insider: &mut Insider, _: &Line, message: Message) -> Vec<Message> {
+        if let Message::Note(Note::Intake(_, Intake::Heartbeat(heartbeat))) = &message
+            && let Testimony::Outage(report) = &heartbeat.testimony
+        {
+            let reports = self.heard.entry(report.statement.shard).or_default();
+            let earlier = reports.insert(report.signer, (**report).clone());
+            if earlier.is_none_or(|earlier| earlier.statement.close != report.statement.close) {
+                submit(insider, reports.clone(), report.statement);
+            }
+        }
+        vec![message]
+    }
+
+    fn outgoing(&mut self, insider: &mut Insider, line: &Line, message: Message) -> Vec<Message> {
+        let Message::Note(Note::Intake(window, Intake::Heartbeat(heartbeat))) = &message else {
+            return vec![message];
+        };
+        let Some(index) = insider.shard_served_on(line) else { return vec![message] };
+        let close = heartbeat.close;
+        let lie =
+            OutageReport { shard: window.shard(index), close, proposed: close + DAY, has_sealed: false };
+        let Some(lie) = insider.sign(lie) else { return vec![message] };
+        insider.confess("reported an outage that it had not seen");
+        let heartbeat = Heartbeat { testimony: Testimony::Outage(Box::new(lie)), ..heartbeat.clone() };
+        vec![Message::Note(Note::Intake(*window, Intake::Heartbeat(heartbeat)))]
+    }
+}
+
+fn submit(insider: &mut Insider, mut reports: Reports, heard: OutageReport) -> Option<()> {
+    let quorum = insider.ledger.as_ref()?.roster().committee().quorum();
+    let lie = insider.sign(OutageReport { proposed: heard.close + DAY, has_sealed: false, ..heard })?;
+    reports.insert(insider.me, lie.clone());
+    let entry = |reports: &Reports| {
+        Entry::MoveClose(MoveClose { shard: heard.shard, reports: reports.values().cloned().collect() })
+    };
+    if reports.len() > 2 {
+        insider.confess("submitted a move on three reports or more");
+    }
+    insider.submit(entry(&reports));
+
+    for signer in insider.peers() {
+        if reports.len() < quorum {
+            reports.entry(signer).or_insert(Signed { signer, ..lie.clone() });
+        }
+    }
+    insider.submit(entry(&reports));
+    Some(())
+}

@@ -1,0 +1,158 @@
+//! The promises about the close, held against all that honest nodes send.
+//!
+//! 1. No honest operator seals a window sooner than its least time after it opened.
+//! 2. A close moves only on the word of t + 1 honest operators, and at most three times.
+//! 3. No seal is taken back.
+//!
+//! The numbers are stated again here, so that a change to the product's cannot go unnoticed.
+
+use super::{faults::Fault, history::History, scenario::Scenario};
+use crate::intercept::{Insider, Line, Meddler, Message};
+use anyhow::{Result, ensure};
+use bulkhead_intake::{Message as Intake, Testimony};
+use bulkhead_primitives::{OperatorId, Shard, Time, Window};
+use bulkhead_protocol::{
+    close::MoveClose,
+    feed::Feed,
+    incarnation::Scope,
+    ledger::{Entry, Ledger},
+    seal::Seal,
+};
+use bulkhead_worker::wire::Note;
+use parking_lot::Mutex;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+const MOVES_MAX: usize = 3;
+const LEAST_TIME_MAX: Duration = Duration::from_secs(15);
+
+/// Clones share what was seen. It outlives every crash.
+#[derive(Clone)]
+pub struct CloseChecker {
+    history: History,
+    cheaters: BTreeSet<OperatorId>,
+    /// A wrong clock may close a window early, and makes the times that we note wrong.
+    are_clocks_right: bool,
+    seen: Arc<Mutex<Seen>>,
+}
+
+#[derive(Default)]
+struct Seen {
+    /// When an honest operator first knew each window to be open.
+    opened: BTreeMap<Window, Time>,
+    /// The closes to which each window has moved.
+    moves: BTreeMap<Window, BTreeSet<Time>>,
+}
+
+/// The checker's ear on one process.
+struct Listener {
+    checker: CloseChecker,
+    /// Each with the time at which it first left the process.
+    seals: BTreeMap<Shard, (Seal, Time)>,
+}
+
+impl CloseChecker {
+    pub fn new(history: History, scenario: &Scenario) -> Self {
+        Self {
+            history,
+            cheaters: scenario.cheats.keys().copied().collect(),
+            are_clocks_right: !scenario.faults.contains(&Fault::Skew),
+            seen: Arc::default(),
+        }
+    }
+
+    /// For an honest process that is just starting.
+    pub fn listener(&self) -> Box<dyn Meddler> {
+        Box::new(Listener { checker: self.clone(), seals: BTreeMap::new() })
+    }
+
+    fn note_open_windows(&self, ledger: &Ledger, now: Time) {
+        let opened = &mut self.seen.lock().opened;
+        for deployment in ledger.deployments() {
+            for window in deployment.windows() {
+                opened.entry(window).or_insert(now);
+            }
+        }
+    }
+
+    fn check_move(&self, moved: &MoveClose, ledger: &Ledger) -> Result<()> {
+        let window = moved.shard.window;
+        let honest = moved.reports.iter().filter(|report| !self.cheaters.contains(&report.signer)).count();
+        let faults = ledger.roster().committee().faults();
+        ensure!(honest > faults, "moved the close of {window} on the word of {honest} honest operators");
+
+        let mut seen = self.seen.lock();
+        let moves = seen.moves.entry(window).or_default();
+        moves.insert(moved.new_close());
+        ensure!(moves.len() <= MOVES_MAX, "moved the close of {window} {} times", moves.len());
+        Ok(())
+    }
+
+    fn check_least_time(&self, window: Window, ledger: &Ledger, now: Time) -> Result<()> {
+        let seen = self.seen.lock();
+        let (Some(opened), Some(deployment)) =
+            (seen.opened.get(&window), ledger.deployment(window.deployment))
+        else {
+            return Ok(());
+        };
+        let has_moves_left = seen.moves.get(&window).is_none_or(|moves| moves.len() < MOVES_MAX);
+        if self.are_clocks_right && has_moves_left {
+            let open_for = now.since(*opened);
+            let least_time = LEAST_TIME_MAX.min(deployment.schedule.period / 2);
+            ensure!(open_for >= least_time, "sealed {window} only {open_for:?} after it had opened");
+        }
+        Ok(())
+    }
+}
+
+impl Listener {
+    fn hear(&mut self, insider: &Insider, message: &Message) -> Result<()> {
+        let Some(ledger) = &insider.ledger else { return Ok(()) };
+        let now = insider.host.now();
+        match message {
+            Message::Feed(_, Feed::Entry(Entry::MoveClose(moved))) => {
+                self.checker.check_move(moved, ledger)?
+            }
+            Message::Feed(_, Feed::Start { .. } | Feed::Entry(_)) => {
+                self.checker.note_open_windows(ledger, now)
+            }
+            Message::Note(Note::Intake(window, Intake::Sealed(seal))) => {
+                self.checker.check_least_time(*window, ledger, now)?;
+                match self.seals.get(&seal.shard) {
+                    Some((earlier, _)) if earlier.life == seal.life => {
+                        ensure!(earlier == seal, "sealed {} twice", seal.shard);
+                    }
+                    _ => drop(self.seals.insert(seal.shard, (*seal, now))),
+                }
+            }
+            Message::Note(Note::Intake(_, Intake::Heartbeat(heartbeat))) => {
+                if let Testimony::Outage(report) = &heartbeat.testimony
+                    && self.checker.are_clocks_right
+                {
+                    let shard = report.statement.shard;
+                    let life = ledger.life(Scope::of(shard), insider.me);
+                    // A heartbeat from before the seal can leave after it, if it waited for a link.
+                    let has_sealed = self
+                        .seals
+                        .get(&shard)
+                        .is_some_and(|(seal, at)| seal.life == life && *at < heartbeat.sent);
+                    ensure!(report.statement.has_sealed || !has_sealed, "took back its seal of {shard}");
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+}
+
+impl Meddler for Listener {
+    fn outgoing(&mut self, insider: &mut Insider, _: &Line, message: Message) -> Vec<Message> {
+        if let Err(error) = self.hear(insider, &message) {
+            self.checker.history.accuse(format!("{} {error}", insider.me));
+        }
+        vec![message]
+    }
+}

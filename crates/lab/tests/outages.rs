@@ -1,0 +1,239 @@
+//! An outage does not decide an auction, and cheaters cannot make one up.
+//!
+//! A round lasts 20 s here, so its least time is 10 s, and all its bids are sent 10 s before its close.
+//! The simulator checks by itself that every window gets its least time and that no seal is taken back.
+
+#![expect(clippy::unwrap_used, reason = "a test fails by panicking")]
+
+use bulkhead_lab::{
+    cheaters::Cheat,
+    intercept::{Insider, Line, Meddler, Message},
+    simulate::{Cluster, Member, Scenario, Staged, stage},
+};
+use bulkhead_primitives::{OperatorId, Time, codec};
+use bulkhead_protocol::{
+    bidder::Request,
+    close::MoveClose,
+    ledger::{Entry, Ledger},
+};
+use bulkhead_simulator::Machine;
+use bulkhead_workload::Arbitrary;
+use std::{ops::Range, sync::Arc, time::Duration};
+
+const LANE: &str = include_str!("../../../examples/lane.bh");
+const PERIOD: Duration = Duration::from_secs(20);
+
+fn scenario(rounds: u64) -> Scenario {
+    let workload = Arbitrary { rounds, auctions: 2, members: 2, ..Arbitrary::default() };
+    let mut scenario = Scenario::calm().deploying(LANE, |interface| workload.generate(interface)).unwrap();
+    Arc::get_mut(&mut scenario.exchanges[0]).unwrap().period = PERIOD;
+    scenario
+}
+
+fn with_two_cheaters(mut scenario: Scenario) -> Scenario {
+    scenario.cheats = [5, 6].map(|operator| (OperatorId(operator), vec![Cheat::FalseOutage])).into();
+    scenario
+}
+
+/// The moments of a script, counted from the scheduled close of round 0.
+struct Clock<'a> {
+    cluster: &'a Cluster,
+    close: Time,
+}
+
+impl<'a> Clock<'a> {
+    async fn of(cluster: &'a Cluster) -> Self {
+        let close = cluster.admin.agreed(|status| status.deployments.first()?.closes).await;
+        Self { cluster, close: Time { unix_micros: close } }
+    }
+
+    async fn at(&self, seconds: f64) {
+        let distance = Duration::from_secs_f64(seconds.abs());
+        let moment = if seconds < 0.0 { self.close - distance } else { self.close + distance };
+        self.cluster.world.host().sleep_until(moment).await;
+    }
+}
+
+fn members(cluster: &Cluster, operators: Range<u8>) -> Vec<Member> {
+    operators.flat_map(|operator| cluster.nodes_of(OperatorId(operator))).map(Member::Node).collect()
+}
+
+fn machines(cluster: &Cluster, operators: Range<u8>) -> Vec<Machine> {
+    members(cluster, operators).iter().map(|member| cluster.machine(member)).collect()
+}
+
+async fn power_off(clock: &Clock<'_>, operators: Range<u8>, seconds: Range<f64>) {
+    clock.at(seconds.start).await;
+    machines(clock.cluster, operators.clone()).iter().for_each(Machine::crash);
+    clock.at(seconds.end).await;
+    for member in members(clock.cluster, operators) {
+        clock.cluster.boot(&member);
+    }
+}
+
+async fn pause(clock: &Clock<'_>, operators: Range<u8>, seconds: Range<f64>) {
+    let machines = machines(clock.cluster, operators);
+    clock.at(seconds.start).await;
+    machines.iter().for_each(Machine::pause);
+    clock.at(seconds.end).await;
+    machines.iter().for_each(Machine::resume);
+}
+
+/// The moves that the log enacted.
+fn moves(staged: &Staged) -> Vec<MoveClose> {
+    let record = &staged.audits[0].0;
+    let mut ledger = Ledger::new(record.genesis.statement.clone()).unwrap();
+    let mut moves = Vec::new();
+    for bytes in record.log.iter().flat_map(|block| block.entries()) {
+        let entry = codec::decode(bytes).unwrap();
+        if let (Ok(()), Entry::MoveClose(moved)) = (ledger.apply(&entry), entry) {
+            moves.push(moved);
+        }
+    }
+    moves
+}
+
+#[track_caller]
+fn assert_every_bid_got_in(staged: &Staged) {
+    assert_eq!(staged.took("sheet-refused"), 0, "{} were saved", staged.took("sheet-saved"));
+    assert!(staged.took("sheet-saved") > 0);
+}
+
+#[test]
+fn bids_that_waited_through_a_power_cut_get_in_and_their_bidders_are_told() {
+    let script = async |cluster: &Cluster| power_off(&Clock::of(cluster).await, 0..7, -12.0..-2.0).await;
+    let staged = stage(0, scenario(1), script).unwrap();
+    assert_every_bid_got_in(&staged);
+    assert_eq!(moves(&staged).len(), 1);
+    assert!(staged.took("told-of-moved-close") > 0);
+}
+
+#[test]
+fn rounds_that_were_due_during_a_long_stall_each_take_their_bids() {
+    let script = async |cluster: &Cluster| pause(&Clock::of(cluster).await, 0..3, -12.0..70.0).await;
+    assert_every_bid_got_in(&stage(0, scenario(6), script).unwrap());
+}
+
+/// Bids are saved all along, and no rush is broken. But round 2 cannot open until long after its close.
+#[test]
+fn a_window_that_opens_late_gets_its_least_time() {
+    let script = async |cluster: &Cluster| {
+        let clock = Clock::of(cluster).await;
+        let controls: Vec<_> = machines(cluster, 0..3).into_iter().step_by(2).collect();
+        clock.at(-5.0).await;
+        controls.iter().for_each(Machine::pause);
+        clock.at(70.0).await;
+        controls.iter().for_each(Machine::resume);
+    };
+    let staged = stage(0, scenario(4), script).unwrap();
+    assert_every_bid_got_in(&staged);
+    assert!(moves(&staged).iter().all(|moved| moved.shard.window.round >= 2));
+}
+
+/// The other four seal before they can have noticed anything.
+#[test]
+fn three_who_have_not_sealed_move_the_close_and_the_other_seals_stand() {
+    let script = async |cluster: &Cluster| pause(&Clock::of(cluster).await, 0..3, -0.1..5.0).await;
+    let moves = moves(&stage(0, scenario(1), script).unwrap());
+    assert_eq!(moves.len(), 1);
+    for report in &moves[0].reports {
+        assert_eq!(report.statement.has_sealed, report.signer.0 >= 3);
+    }
+}
+
+/// The log is stalled at the close, so the seals are still on their way when the power fails.
+#[test]
+fn a_power_cut_after_the_seals_does_not_open_the_window_again() {
+    let script = async |cluster: &Cluster| {
+        let clock = Clock::of(cluster).await;
+        clock.at(-1.0).await;
+        machines(cluster, 0..3).iter().step_by(2).for_each(Machine::crash);
+        power_off(&clock, 0..7, 2.0..3.0).await;
+    };
+    assert_eq!(moves(&stage(0, scenario(1), script).unwrap()), []);
+}
+
+#[test]
+fn a_close_moves_three_times_at_most() {
+    let script = async |cluster: &Cluster| {
+        let clock = Clock::of(cluster).await;
+        for outage in 0..8 {
+            let start = f64::from(outage) * 8.0 - 6.0;
+            pause(&clock, 0..3, start..start + 3.0).await;
+        }
+    };
+    let moves = moves(&stage(0, scenario(1), script).unwrap());
+    assert_eq!(moves.iter().filter(|moved| moved.shard.window.round == 0).count(), 3);
+}
+
+#[test]
+fn a_normal_close_waits_for_nothing_even_with_two_dead_and_an_outage_before_the_rush() {
+    let script = async |cluster: &Cluster| {
+        let clock = Clock::of(cluster).await;
+        pause(&clock, 0..3, -18.0..-13.0).await;
+        clock.at(-5.0).await;
+        machines(cluster, 0..2).iter().for_each(Machine::crash);
+        clock.at(0.5).await;
+        assert_eq!(cluster.unfinished_bidders(), [""; 0]);
+        assert!(!cluster.world.paths().contains_key("close-suspended"));
+        power_off(&clock, 0..2, 1.0..1.0).await;
+    };
+    assert_eq!(moves(&stage(0, scenario(1), script).unwrap()), []);
+}
+
+#[test]
+fn two_cheaters_cannot_move_a_close() {
+    let staged = stage(0, with_two_cheaters(scenario(2)), async |_| {}).unwrap();
+    assert!(staged.took("cheated: reported an outage that it had not seen") > 0);
+    assert_eq!((moves(&staged).len(), staged.took("close-suspended")), (0, 0));
+}
+
+/// With them, that makes three or four who have not sealed and report an outage.
+#[test]
+fn nor_can_they_with_honest_operators_that_really_were_down() {
+    for honest in [0..1, 0..2] {
+        let script = async |cluster: &Cluster| pause(&Clock::of(cluster).await, honest, -8.0..-3.0).await;
+        let staged = stage(0, with_two_cheaters(scenario(1)), script).unwrap();
+        assert!(staged.took("cheated: submitted a move on three reports or more") > 0);
+        assert_eq!(moves(&staged), []);
+    }
+}
+
+#[test]
+fn after_a_real_outage_two_cheaters_do_not_choose_the_new_close() {
+    let script = async |cluster: &Cluster| power_off(&Clock::of(cluster).await, 0..7, -12.0..-2.0).await;
+    let staged = stage(0, with_two_cheaters(scenario(1)), script).unwrap();
+    assert_every_bid_got_in(&staged);
+    let moved = &moves(&staged)[0];
+    assert!(moved.new_close().since(moved.reports[0].statement.close) < PERIOD);
+}
+
+/// Drops the sheets that reach the operators from this number on, until the window is agreed.
+struct DeafFrom(u8);
+
+impl Meddler for DeafFrom {
+    fn incoming(&mut self, insider: &mut Insider, _: &Line, message: Message) -> Vec<Message> {
+        let deployment = insider.ledger.as_ref().and_then(|ledger| ledger.deployment(0));
+        let is_open = deployment.is_some_and(|deployment| deployment.first_open().round == 0);
+        if is_open && insider.me.0 >= self.0 && matches!(message, Message::Request(Request::Submit(_))) {
+            return vec![];
+        }
+        vec![message]
+    }
+}
+
+/// In the record, this is just what sheets look like that two cheaters took after the close.
+#[test]
+fn the_audit_lists_the_sheets_that_count_on_fewer_than_three_books() {
+    let audit = |books: u8| {
+        let mut scenario = scenario(1);
+        scenario.meddlers.push(Box::new(move || Box::new(DeafFrom(books))));
+        // The seals of operators 0 to 4 are the ones that count.
+        let script = async |cluster: &Cluster| pause(&Clock::of(cluster).await, 5..7, -1.0..1.0).await;
+        stage(0, scenario, script).unwrap().audits.remove(0).1
+    };
+    let findings = audit(2);
+    assert!(findings.sheets > 0 && findings.thinly_held.len() as u64 == findings.sheets);
+    assert_eq!(findings.thinly_held[0].books, ["operator-0", "operator-1"]);
+    assert_eq!(audit(3).thinly_held, []);
+}
