@@ -12,6 +12,7 @@ mod bids;
 mod guard;
 mod orders;
 mod page;
+mod port;
 mod problem;
 mod program;
 mod results;
@@ -20,10 +21,12 @@ mod status;
 #[cfg(test)]
 mod tests;
 
+pub use port::HttpPort;
+
 use anyhow::{Context, Result};
 use bidder::Seat;
 use bulkhead_client::{Config, Focus};
-use bulkhead_host::Host;
+use bulkhead_host::{Host, PlainListener};
 use guard::Guard;
 use std::{
     convert::Infallible,
@@ -41,6 +44,8 @@ const URL_FILE: &str = "agent.url";
 const HEADER_FILE: &str = "agent.header";
 /// Likewise: a socket with the same API. Unlike a port, no other user can take it over when the agent has gone.
 const SOCKET_FILE: &str = "agent.sock";
+/// On the port, which other users of the machine can reach. The socket has no limit.
+const CONNECTIONS_MAX: usize = 512;
 
 pub struct Agent {
     seat: Arc<Seat>,
@@ -92,7 +97,8 @@ impl Agent {
 
     /// Ends only if it cannot go on: the disk has failed, or the operators have certified two histories.
     pub async fn run(self, focus: Focus) -> Result<Infallible> {
-        let on_port = axum::serve(self.listener, routes::for_port(self.seat.clone(), self.guard));
+        let port = HttpPort(PlainListener::new(self.listener, CONNECTIONS_MAX));
+        let on_port = axum::serve(port, routes::for_port(self.seat.clone(), self.guard));
         let on_socket = async {
             let Some(socket) = self.socket else { return std::future::pending().await };
             axum::serve(socket, routes::for_socket(self.seat.clone())).await

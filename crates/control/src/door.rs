@@ -153,12 +153,14 @@ impl Porter {
     fn admit(&self, incoming: Incoming, number: u64) -> Option<(Task, usize)> {
         let visits = self.visits.clone();
         if *incoming.peer() == self.admin {
+            incoming.recognise();
             return Some((
                 self.host.spawn(hear_admin(incoming.admit(ADMIN_LIMITS), visits)),
                 ADMIN_LINKS_MAX,
             ));
         }
         let operator = OperatorId(self.keys.iter().position(|key| key == incoming.peer())? as u8);
+        incoming.recognise();
         if operator == self.me {
             let task = self.host.spawn(hear_worker(incoming.admit(WORKER_LIMITS), number, visits));
             return Some((task, WORKER_LINKS_MAX));

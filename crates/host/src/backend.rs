@@ -90,6 +90,8 @@ pub struct Connection {
 pub trait Reader: Send + Sync {
     /// The next frame. The end of the connection is an error, and so is a frame over the limit.
     fn poll_read(&mut self, context: &mut Context, frame_bytes_max: usize) -> Poll<io::Result<Bytes>>;
+    /// See [`Incoming::recognise`](crate::Incoming::recognise). A world with no shortage of sockets need do nothing.
+    fn recognise(&self, _peer: &PublicKey, _kind: LinkKind) {}
 }
 
 pub trait Writer: Send {

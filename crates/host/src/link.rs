@@ -161,6 +161,12 @@ impl Incoming {
         self.connection.kind
     }
 
+    /// Says that the caller's key is one that we know. If file descriptors run short, its links then compete with
+    /// those of other known keys, and no longer with strangers'.
+    pub fn recognise(&self) {
+        self.connection.reader.recognise(self.peer(), self.kind());
+    }
+
     /// If the caller came for another kind of link, the link is over before it has carried anything.
     pub fn admit(self, limits: Limits) -> Link {
         let Self { host, connection: Connection { peer, kind, reader, mut writer } } = self;

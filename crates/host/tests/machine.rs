@@ -3,6 +3,11 @@
 use bulkhead_host::{Dial, Event, Host, Limits, LinkKind, Runtime, Threads};
 use bulkhead_primitives::SecretKey;
 use bytes::Bytes;
+use std::time::Duration;
+use tokio::{
+    io::{AsyncReadExt, copy},
+    net::{TcpListener, TcpStream},
+};
 
 const LIMITS: Limits = Limits { kind: LinkKind::Joint, frame_bytes: 8 << 20, queue_bytes: 64 << 20 };
 
@@ -123,5 +128,83 @@ fn a_panic_anywhere_ends_the_process() {
     on_a_host(async |host| {
         host.compute(|| panic!("in a task that nobody awaits")).detach();
         std::future::pending().await
+    });
+}
+
+#[test]
+fn a_peer_that_never_reads_costs_a_bounded_queue_and_keeps_no_other_link_waiting() {
+    on_a_host(async |host| {
+        let limits = Limits { queue_bytes: 1 << 20, ..LIMITS };
+        let mut listener = host.listen("127.0.0.1:0", &key(0)).await.unwrap();
+        let address = listener.address();
+        let mut link_up = async || {
+            let server = key(0);
+            let (near, far) =
+                tokio::join!(host.connect(&address, &server, server.public(), limits), listener.accept());
+            (near.unwrap(), far.admit(limits))
+        };
+
+        // More of them than there are threads.
+        let frame = Bytes::from(vec![0; 256 << 10]);
+        let mut deaf = Vec::new();
+        for _ in 0..4 {
+            let (near, far) = link_up().await;
+            let mut taken_bytes = 0;
+            while host
+                .timeout(Duration::from_millis(100), far.sender.send_when_ready(frame.clone()))
+                .await
+                .is_some()
+            {
+                taken_bytes += frame.len();
+                assert!(taken_bytes < 256 << 20, "far more than the queue and the kernel's buffers");
+            }
+            deaf.push((near, far));
+        }
+
+        let (mut near, far) = link_up().await;
+        far.sender.send("served".into());
+        assert_eq!(near.receiver.recv().await.unwrap(), "served");
+    });
+}
+
+#[test]
+fn peers_that_stall_in_a_handshake_or_a_frame_keep_no_other_link_waiting() {
+    on_a_host(async |host| {
+        let server = key(0);
+        let mut listener = host.listen("127.0.0.1:0", &server).await.unwrap();
+        let address = listener.address();
+        let mut stalled = Vec::new();
+        // Each calls through a proxy that passes on only so much: part of the first message, or of the first frame.
+        for passed_bytes in [1, 50, 100_000, 200_000, 300_000] {
+            let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let proxy_address = proxy.local_addr().unwrap().to_string();
+            let mut far = TcpStream::connect(&address).await.unwrap();
+            stalled.push(host.spawn(async move {
+                let (mut near, _) = proxy.accept().await.unwrap();
+                let (from_near, mut to_near) = near.split();
+                let (mut from_far, mut to_far) = far.split();
+                let mut from_near = from_near.take(passed_bytes);
+                let _ = tokio::join!(copy(&mut from_near, &mut to_far), copy(&mut from_far, &mut to_near));
+            }));
+            let caller = host.clone();
+            stalled.push(host.spawn(async move {
+                let Ok(link) = caller.connect(&proxy_address, &key(6), key(0).public(), LIMITS).await else {
+                    return;
+                };
+                link.sender.send(vec![0; 1 << 20].into());
+                std::future::pending().await
+            }));
+        }
+        for _ in 0..3 {
+            let mut link = listener.accept().await.admit(LIMITS);
+            stalled.push(host.spawn(async move { assert_eq!(link.receiver.recv().await, None) }));
+        }
+
+        let honest = key(1);
+        let (near, far) =
+            tokio::join!(host.connect(&address, &honest, server.public(), LIMITS), listener.accept());
+        let near = near.unwrap();
+        near.sender.send("heard".into());
+        assert_eq!(far.admit(LIMITS).receiver.recv().await.unwrap(), "heard");
     });
 }

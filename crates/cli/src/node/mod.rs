@@ -7,10 +7,14 @@ pub use metrics::{of_control, of_worker};
 use crate::files;
 use anyhow::{Context, Result};
 use axum::{Router, http::StatusCode, routing::get};
+use bulkhead_agent::HttpPort;
+use bulkhead_host::PlainListener;
 use bulkhead_primitives::SecretKey;
 use bulkhead_protocol::operator::{Operator, Process};
 use std::{convert::Infallible, path::Path, sync::Arc};
 use tokio::signal::unix::{SignalKind, signal};
+
+const MONITOR_CONNECTIONS_MAX: usize = 64;
 
 pub fn read_operator(path: &Path) -> Result<(Operator, SecretKey)> {
     let operator = files::read_toml::<Operator>(path)?.read_from(path);
@@ -58,6 +62,7 @@ async fn monitor(address: Option<&str>, read: Arc<dyn Fn() -> Reading + Send + S
         .route("/ready", get(readiness))
         .route("/metrics", get(async move || read().metrics));
     let listener = tokio::net::TcpListener::bind(address).await;
-    Ok(axum::serve(listener.with_context(|| format!("cannot serve the monitor on {address}"))?, routes)
-        .await?)
+    let listener = listener.with_context(|| format!("cannot serve the monitor on {address}"))?;
+    let port = HttpPort(PlainListener::new(listener, MONITOR_CONNECTIONS_MAX));
+    Ok(axum::serve(port, routes).await?)
 }

@@ -5,6 +5,7 @@ mod agent;
 mod audit;
 mod bad_requests;
 mod documents;
+mod floods;
 mod lasting;
 mod processes;
 mod run;

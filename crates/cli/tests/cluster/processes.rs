@@ -7,14 +7,14 @@ use std::{fs, path::Path, process::Stdio, thread, time::Duration};
 use tempfile::TempDir;
 
 /// The live processes that were given a file in this folder.
-fn nodes_in(folder: &Path) -> Vec<Pid> {
+pub fn nodes_in(folder: &Path) -> Vec<Pid> {
     let is_node = |line: String| line.contains("--config") && line.contains(folder.to_str().unwrap());
     let processes = fs::read_dir("/proc").unwrap().flatten();
     let nodes = processes.filter(|entry| fs::read_to_string(entry.path().join("cmdline")).is_ok_and(is_node));
     nodes.filter_map(|entry| Pid::from_raw(entry.file_name().to_str()?.parse().ok()?)).collect()
 }
 
-fn until(holds: impl Fn() -> bool) {
+pub fn until(holds: impl Fn() -> bool) {
     for _ in 0..6_000 {
         if holds() {
             return;

@@ -3,12 +3,15 @@
 mod disk;
 mod names;
 mod network;
+mod plain;
 mod pool;
 mod sockets;
 mod stream;
 mod tls;
 
 pub use names::Resolver;
+pub use plain::PlainListener;
+pub use sockets::Duplex;
 
 use crate::{
     Host,
@@ -62,7 +65,7 @@ impl Runtime {
 
     /// The same, with host names looked up by `resolver`.
     pub fn with_resolver(threads: Threads, resolver: Resolver) -> io::Result<Self> {
-        let descriptors = raise_open_file_limit();
+        raise_open_file_limit();
         let light = runtime::Builder::new_multi_thread()
             .worker_threads(threads.light.max(1))
             .thread_name("light")
@@ -71,8 +74,10 @@ impl Runtime {
         let heavy = HeavyPool::start(threads.heavy.max(1), light.handle())?;
         let scheduler = Threaded { light: light.handle().clone(), heavy, panic: Arc::default() };
         let disk = runtime::Builder::new_current_thread().thread_name("disk").build()?;
-        let network =
-            network::Tcp { names: names::Names::new(resolver), sockets: sockets::Sockets::new(descriptors) };
+        let network = network::Tcp {
+            names: names::Names::new(resolver),
+            sockets: sockets::Sockets::new(open_file_limit() / 4 * 3),
+        };
         Ok(Self {
             light: Some(light),
             disk_threads: disk::DiskThreads(disk.handle().clone()),
@@ -129,14 +134,17 @@ impl Drop for Runtime {
     }
 }
 
-/// A node has a link to every bidder, and the usual soft limit is 1,024 files. Returns the limit that now holds.
-fn raise_open_file_limit() -> usize {
+/// A node has a link to every bidder, and the usual soft limit is 1,024 files.
+fn raise_open_file_limit() {
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
     // macOS reports no maximum, and then refuses more than this.
     let current = maximum.or(Some(10_240));
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current, maximum }) {
         tracing::warn!(%error, "cannot raise the limit on open files");
     }
+}
+
+fn open_file_limit() -> usize {
     let limit = getrlimit(Resource::Nofile).current;
     limit.and_then(|limit| limit.try_into().ok()).unwrap_or(usize::MAX)
 }

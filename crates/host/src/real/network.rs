@@ -2,7 +2,7 @@
 
 use super::{
     names::Names,
-    sockets::{Class, Duplex, HANDSHAKES_MAX, Sockets},
+    sockets::{Class, Duplex, STRANGERS_MAX, Sockets},
     stream, tls,
 };
 use crate::{
@@ -47,7 +47,7 @@ impl Network for Tcp {
             let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
             socket.set_reuseaddr(true)?;
             socket.bind(address)?;
-            let listener = socket.listen(HANDSHAKES_MAX as u32)?;
+            let listener = socket.listen(STRANGERS_MAX as u32)?;
             Ok(Box::new(Door {
                 address: listener.local_addr()?.to_string(),
                 listener,
@@ -120,17 +120,14 @@ impl Door {
 
     fn begin_handshake(&mut self, socket: TcpStream) {
         let tuned = tune(&socket);
-        let socket = Duplex(self.sockets.open(socket, Class::Handshake));
+        let socket = Duplex(self.sockets.open(socket, Class::Stranger));
         let tls = self.tls.clone();
         self.handshakes.spawn(async move {
             tuned?;
             let (Duplex(socket), session) =
                 timeout(HANDSHAKE_TIME_MAX, tls.accept(socket)).await??.into_inner();
             let peer = tls::peer(&session).map_err(io::Error::other)?;
-            let connection = stream::split(peer, socket.clone(), session.into())?;
-            let class = if connection.kind == LinkKind::Bidder { Class::Bidder } else { Class::Node };
-            socket.identify(class, &connection.peer);
-            Ok(connection)
+            stream::split(peer, socket, session.into())
         });
     }
 }

@@ -1,7 +1,7 @@
 //! Sharing out the process's file descriptors.
 //!
 //! Callers may have three quarters of them, less those of the links that we dialled. The rest are for the disk, for
-//! name lookups and for the monitor, which therefore never run out because of a caller.
+//! name lookups and for plain HTTP, which therefore never run out because of a caller.
 //!
 //! When the callers' share is used up, a new caller is not turned away, since a flood would then keep everybody out.
 //! It displaces an old one, by max-min fairness: of the [`Class`] that has the most sockets, the key that has the most
@@ -27,17 +27,17 @@ use tokio::{
 };
 
 /// However many descriptors there are. Each unfinished handshake also takes memory.
-pub const HANDSHAKES_MAX: usize = 4096;
+pub const STRANGERS_MAX: usize = 4096;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Class {
     /// We dialled it. It is counted, and never displaced.
     Dialled,
-    /// A caller that says that it is a node or an administrator. Listeners drop at once those that are not.
+    /// An operator's node, or the administrator.
     Node,
     Bidder,
-    /// A caller that has not proved any key yet.
-    Handshake,
+    /// A caller that the listener has not recognised. Anybody can make keys, so these count as one.
+    Stranger,
 }
 
 /// Whom a socket counts against.
@@ -79,10 +79,10 @@ impl Table {
 
     /// Takes out the socket that has to go before another caller may come, if one has to.
     fn displace(&mut self, sockets_max: usize) -> Option<Weak<Socket>> {
-        let class = if self.count(Class::Handshake) >= HANDSHAKES_MAX {
-            Class::Handshake
+        let class = if self.count(Class::Stranger) >= STRANGERS_MAX {
+            Class::Stranger
         } else if self.counts.values().sum::<usize>() >= sockets_max {
-            [Class::Node, Class::Bidder, Class::Handshake]
+            [Class::Node, Class::Bidder, Class::Stranger]
                 .into_iter()
                 .max_by_key(|class| self.count(*class))?
         } else {
@@ -98,8 +98,8 @@ impl Table {
 }
 
 impl Sockets {
-    pub fn new(descriptors: usize) -> Arc<Self> {
-        Arc::new(Self { sockets_max: descriptors / 4 * 3, table: Mutex::default() })
+    pub fn new(sockets_max: usize) -> Arc<Self> {
+        Arc::new(Self { sockets_max, table: Mutex::default() })
     }
 
     /// Counts a new socket, and closes another if that is needed to make room.
@@ -139,7 +139,7 @@ pub struct Socket {
 
 impl Socket {
     /// From now on it counts against the key that the caller has proved.
-    pub fn identify(&self, class: Class, key: &PublicKey) {
+    pub fn recognise(&self, class: Class, key: &PublicKey) {
         let mut table = self.sockets.table.lock();
         let mut owner = self.owner.lock();
         if let Some(socket) = table.remove(&owner, self.serial) {
@@ -202,8 +202,8 @@ impl<Stream: Unpin> Half<Stream> {
     }
 }
 
-/// A socket in the shape that the TLS handshake wants.
-pub struct Duplex(pub Arc<Socket>);
+/// A socket in the shape that TLS and HTTP libraries want.
+pub struct Duplex(pub(super) Arc<Socket>);
 
 impl AsyncRead for Duplex {
     fn poll_read(self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
@@ -235,5 +235,43 @@ impl AsyncWrite for Duplex {
     fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
         self.0.end_writing();
         Poll::Ready(Ok(()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use bulkhead_primitives::SecretKey;
+
+    fn owner(class: Class, number: u8) -> Owner {
+        (class, Some(SecretKey::from_seed(&[number; 32]).public().clone()))
+    }
+
+    #[test]
+    fn floods_displace_only_themselves() {
+        const SOCKETS_MAX: usize = 60;
+        let honest = [(owner(Class::Node, 0), 4), (owner(Class::Bidder, 1), 1), ((Class::Dialled, None), 10)];
+        let floods = [(Class::Stranger, None), owner(Class::Node, 6), owner(Class::Bidder, 7)];
+        let mut table = Table::default();
+        let mut serials = 0..;
+        let mut arrive = |owner: &Owner| {
+            table.displace(SOCKETS_MAX);
+            table.insert(owner.clone(), serials.next().unwrap(), Weak::new());
+        };
+        for (owner, sockets) in &honest {
+            for _ in 0..*sockets {
+                arrive(owner);
+            }
+        }
+        for flood in &floods {
+            for _ in 0..1_000 {
+                arrive(flood);
+            }
+        }
+        assert_eq!(table.counts.values().sum::<usize>(), SOCKETS_MAX);
+        for (owner, sockets) in &honest {
+            assert_eq!(table.owned[owner].len(), *sockets);
+        }
+        assert!(table.count(Class::Stranger) >= 16, "a newcomer needs time for its handshake");
     }
 }

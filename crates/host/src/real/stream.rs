@@ -3,8 +3,14 @@
 //! The two halves share the session, and never hold it while they wait. They read and write the socket
 //! in large pieces, and an idle connection holds no buffer of ours.
 
-use super::{sockets::Socket, tls};
-use crate::backend::{Attempt, Connection, Reader, Writer};
+use super::{
+    sockets::{Class, Socket},
+    tls,
+};
+use crate::{
+    LinkKind,
+    backend::{Attempt, Connection, Reader, Writer},
+};
 use bulkhead_primitives::PublicKey;
 use bytes::{Buf, Bytes};
 use parking_lot::Mutex;
@@ -141,6 +147,11 @@ impl Inward {
 }
 
 impl Reader for Inward {
+    fn recognise(&self, peer: &PublicKey, kind: LinkKind) {
+        let class = if kind == LinkKind::Bidder { Class::Bidder } else { Class::Node };
+        self.socket.recognise(class, peer);
+    }
+
     fn poll_read(&mut self, context: &mut Context, frame_bytes_max: usize) -> Poll<io::Result<Bytes>> {
         loop {
             if let Some(frame) = self.frames.next(frame_bytes_max)? {

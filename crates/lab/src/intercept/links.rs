@@ -150,6 +150,10 @@ struct Inward {
 }
 
 impl Reader for Inward {
+    fn recognise(&self, peer: &PublicKey, kind: LinkKind) {
+        self.reader.recognise(peer, kind);
+    }
+
     fn poll_read(&mut self, context: &mut Context, frame_bytes_max: usize) -> Poll<io::Result<Bytes>> {
         loop {
             if let Some(frame) = self.passed.pop_front() {

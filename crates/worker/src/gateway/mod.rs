@@ -55,10 +55,14 @@ pub async fn listen(worker: Arc<Worker>, mut listener: Listener) {
         let incoming = listener.accept().await;
         let key = incoming.peer().clone();
         let (owner, links_max, task) = if let Some(operator) = worker.roster.operator(&key) {
+            incoming.recognise();
             (Some(key), OPERATOR_LINKS_MAX, worker.host.spawn(greet(gateway.clone(), operator, incoming)))
         } else {
             let view = worker.view();
             let is_admitted = view.ledger.deployments().iter().any(|it| it.party_with_key(&key).is_some());
+            if is_admitted {
+                incoming.recognise();
+            }
             let task = worker.host.spawn(bidder::attend(gateway.clone(), incoming));
             if is_admitted { (Some(key), BIDDER_LINKS_MAX, task) } else { (None, STRANGER_LINKS_MAX, task) }
         };
