@@ -9,7 +9,9 @@ use crate::{
     seal::{Extent, HeldSeal, Hold, Seal},
     sheet::{Bid, Header, Sheet},
 };
-use bulkhead_primitives::{Certificate, Digest, OperatorId, Party, SecretKey, Shard, Signed, Statement};
+use bulkhead_primitives::{
+    Certificate, Committee, Digest, OperatorId, Party, SecretKey, Shard, Signed, Statement,
+};
 use bytes::Bytes;
 
 pub const BIDDERS: u32 = 4;
@@ -31,9 +33,13 @@ pub fn party(number: u32) -> Party {
 
 /// A ledger with deployment 0, its bidders, and the auctions of round 0.
 pub fn ledger(shards: u16) -> Ledger {
-    let keys = (0..7).map(|operator| operator_key(OperatorId(operator)).public().clone()).collect();
+    ledger_of(Committee::Seven, shards)
+}
+
+pub fn ledger_of(committee: Committee, shards: u16) -> Ledger {
+    let keys = committee.operators().map(|operator| operator_key(operator).public().clone()).collect();
     let mut ledger =
-        Ledger::new(Genesis { keys, nonces: Vec::new(), seeds: Vec::new() }).expect("seven keys");
+        Ledger::new(Genesis { keys, nonces: Vec::new(), seeds: Vec::new() }).expect("a committee's keys");
     let offers =
         InputForm { stage: 0, givers: vec![Giver::Role(0)], slots: 256, clear_bytes: 0, sealed_bytes: 4 };
     let terms = InputForm { givers: vec![Giver::Parameter(0)], slots: 1, ..offers.clone() };
@@ -81,7 +87,7 @@ pub fn restart(ledger: &Ledger, shard: Shard, operator: OperatorId) -> Entry {
     Entry::Incarnation(sign(ledger, operator, Incarnation { scope, life, nonce: [0; 16] }))
 }
 
-/// A seal on an empty book, held by the first four others.
+/// A seal on an empty book, held by the first others that make a quorum.
 pub fn held_seal(ledger: &Ledger, shard: Shard, signer: OperatorId) -> HeldSeal {
     held_book(ledger, shard, signer, Extent::of(&[]))
 }
@@ -90,7 +96,8 @@ pub fn held_book(ledger: &Ledger, shard: Shard, signer: OperatorId, book: Extent
     let life = |operator| ledger.life(Scope::of(shard), operator);
     let seal = Seal { shard, life: life(signer), book };
     let hold = |holder| sign(ledger, holder, Hold { author: signer, seal, life: life(holder) });
-    let holds = ledger.roster().committee().peers(signer).take(4).map(hold).collect();
+    let committee = ledger.roster().committee();
+    let holds = committee.peers(signer).take(committee.quorum() - 1).map(hold).collect();
     HeldSeal { seal: sign(ledger, signer, seal), holds }
 }
 
