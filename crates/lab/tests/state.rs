@@ -12,7 +12,7 @@ use bulkhead_lab::{
 };
 use bulkhead_language::interface::Interface;
 use bulkhead_primitives::{Digest, OperatorId, Party, codec};
-use bulkhead_protocol::results::Publication;
+use bulkhead_protocol::{record::Carry, results::Publication};
 use bulkhead_worker::wire::Greeting;
 use bulkhead_workload::{Listing, Row, Workload};
 use bytes::Bytes;
@@ -131,10 +131,31 @@ fn equal_states_never_look_alike_across_keys_rounds_and_shards() {
 }
 
 /// No worker can read a carry from its own operator. Of the others, operator 0 answers with the first carry that it
-/// ever sent for that shard, operator 1 leaves the entries out of each page, and operator 2 claims to have no pages.
+/// ever sent for that shard, operator 1 leaves the entries out of each page, operator 2 claims to have no pages,
+/// and operator 3 also alters the shard's result to fit that claim.
 #[derive(Default)]
 struct CarryForger {
-    first_openings: BTreeMap<u16, Bytes>,
+    /// By shard: the first publication that was sent, with the digests of its pages.
+    first_openings: BTreeMap<u16, (Publication, Vec<Digest>)>,
+    pages: BTreeMap<Digest, Vec<Bytes>>,
+    /// For the digest of a true page, that of the old page which is sent in its place.
+    substitutes: BTreeMap<Digest, Digest>,
+}
+
+impl CarryForger {
+    fn old_opening(&mut self, publication: Publication, digests: Vec<Digest>) -> Bytes {
+        let entry = self.first_openings.entry(publication.cleared.shard.index);
+        let first = entry.or_insert((publication, digests.clone()));
+        self.substitutes.extend(digests.into_iter().zip(first.1.iter().copied()));
+        codec::encode(first)
+    }
+
+    fn old_page(&mut self, page: Vec<Bytes>) -> Bytes {
+        let digest = Carry::page_digest(&page);
+        self.pages.insert(digest, page.clone());
+        let old = self.substitutes.get(&digest).and_then(|old| self.pages.get(old));
+        codec::encode(old.unwrap_or(&page))
+    }
 }
 
 impl Meddler for CarryForger {
@@ -145,14 +166,17 @@ impl Meddler for CarryForger {
             return if is_request { Vec::new() } else { vec![message] };
         }
         let opening = codec::decode::<(Publication, Vec<Digest>)>(frame);
-        let is_page = codec::decode::<Vec<Bytes>>(frame).is_ok_and(|page| !page.is_empty());
-        let forged = match (insider.me.0, opening) {
-            (0, Ok((publication, _))) => {
-                let first = self.first_openings.entry(publication.cleared.shard.index);
-                first.or_insert_with(|| frame.clone()).clone()
+        let page = codec::decode::<Vec<Bytes>>(frame);
+        let no_pages = Vec::<Digest>::new();
+        let forged = match (insider.me.0, opening, page) {
+            (0, Ok((publication, digests)), _) => self.old_opening(publication, digests),
+            (0, _, Ok(page)) => self.old_page(page),
+            (1, _, Ok(_)) => codec::encode(&Vec::<Bytes>::new()),
+            (2, Ok((publication, _)), _) => codec::encode(&(publication, no_pages)),
+            (3, Ok((mut publication, _)), _) => {
+                publication.cleared.carry = Carry::default().digest();
+                codec::encode(&(publication, no_pages))
             }
-            (1, _) if is_page => codec::encode(&Vec::<Bytes>::new()),
-            (2, Ok((publication, _))) => codec::encode(&(publication, Vec::<Digest>::new())),
             _ => frame.clone(),
         };
         vec![Message::Other(forged)]
