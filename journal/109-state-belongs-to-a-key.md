@@ -52,3 +52,13 @@ one whose key is not the auction's.
 
 One trap turned up in writing this. A worker that is very late finds the round's listing forgotten, which reads as empty. It would keep
 other keys than its peers, and put a pad on another secret than theirs. It stops instead, and adopts the record.
+
+## Tests
+- On real processes, `budget` cleared 6 rounds of 300 auctions on 4 shards, with one operator wiped, one worker killed and one operator
+  lying. All 1,800 results were those of `eval`.
+- In the simulator, five rounds in which keys come, go and change shards passed 60 seeds with every kind of fault. Three run in CI.
+- We took eight safeguards out, one at a time: the search of other shards, the dropping of a key that has moved, the shard's part in a pad's
+  number, the ledger's refusal, and the four checks on a fetched carry. Six were caught at once, and we tried the head's signatures only later, when they were caught too. Without the check that a carry is of the
+  right window, the test still passed: its cheater replayed an old head but sent today's pages, so the next check refused it. It now
+  replays both, and the test fails as it should.
+- We have no clean figure for what reading other shards adds to the wait for results. The machine was too busy.

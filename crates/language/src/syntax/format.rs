@@ -11,7 +11,7 @@ const INDENT: &str = "    ";
 const VALUE_KEYWORDS: &[&str] = &["true", "false", "None", "Some", "random"];
 /// Words that are keywords in some places and names in others. Tokens alone cannot tell which, so a bracket
 /// after one of them is spaced as the author spaced it.
-const CONTEXTUAL_KEYWORDS: &[&str] = &["from", "to"];
+const CONTEXTUAL_KEYWORDS: &[&str] = &["per", "from", "to"];
 
 /// The source in the standard layout. A file that does not parse is refused, since its layout would be a guess.
 pub fn format(text: &str) -> Result<String, Vec<Diagnostic>> {

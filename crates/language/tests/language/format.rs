@@ -56,3 +56,9 @@ fn operators_closures_and_labels_get_their_spaces() {
 fn a_file_that_does_not_parse_is_refused() {
     assert!(format("fn f( {").is_err());
 }
+
+#[test]
+fn the_line_that_declares_an_empty_key_stays_as_the_compiler_suggests_it() {
+    let source = "committee 4 tolerating 1;\nprogram one() {\n    state per ();\n}\n";
+    assert_eq!(format(source).ok().as_deref(), Some(source));
+}
