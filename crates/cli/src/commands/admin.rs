@@ -192,9 +192,10 @@ impl Office {
                 self.enact(Change::Reschedule { deployment: deployment.id, schedule }).await?;
                 Ok("rescheduled".into())
             }
-            Action::Close { deployment, round, stage } => {
+            Action::Close { deployment: name, round, stage } => {
                 ensure!(self.is_alone || round.is_some(), "give --round, the same as the others do");
-                let (deployment, interface) = self.find(&deployment).await?;
+                let means_the_open_window = round.is_none();
+                let (deployment, interface) = self.find(&name).await?;
                 let (open, stages) = (deployment.first_open(), interface.stages.len());
                 ensure!(usize::from(stage) < stages, "the program's last stage is {}", stages - 1);
                 let window @ Window { round, stage, .. } =
@@ -206,6 +207,10 @@ impl Office {
                     );
                 }
                 self.admin.close(window).await;
+                // Until the log has fixed it, the next `close` would find this very window open, and close no other.
+                while means_the_open_window && self.find(&name).await?.0.first_open() == window {
+                    self.host.sleep(Duration::from_millis(50)).await;
+                }
                 Ok(format!("closing round {round}, stage {stage}"))
             }
             Action::Retire { deployment: name } => {
