@@ -105,12 +105,30 @@ fn a_payload_behind_none_counts_for_nothing() {
 }
 
 #[test]
-fn a_made_up_party_is_of_no_role_and_can_be_sent_to() {
+fn a_word_that_is_no_party_counts_as_the_zero_party() {
     let body = "input agent: party? from Alice {read: Alice, trust: Alice};
-        let agent = declassify (endorse agent to {trust: all}) to {read: all};
-        output known to all = agent.map(|agent| agent is Carrier);
-        output miles to agent;";
-    assert_eq!(with_all_ones(body, json!("bob-0"), false), json!({"known": false}));
+        output agent to all = declassify (endorse agent to {trust: all}) to {read: all};";
+    let open = body.replace("read: Alice", "read: all");
+    // The roles are Carrier, Shipper, Alice and Bob. A word is a number above the 8 bits of a role.
+    let cases = [(u32::MAX, "carrier-0"), (4, "carrier-0"), (5 << 8 | 2, "carrier-0"), (3, "bob-0"), (9 << 8 | 1, "shipper-9")];
+    for body in [body, &open] {
+        let engine = accepted(body, false).1;
+        for (word, counted) in cases {
+            let mut play = Play::new(&engine).auction().bid(EXTRA, ALICE, json!("bob-0"));
+            let bids = &mut play.batch.inputs[EXTRA];
+            let sent = if bids.clear.is_empty() { &mut bids.sealed[0] } else { &mut bids.clear };
+            sent.copy_from_slice(&word.to_le_bytes());
+            assert_eq!(play.clear(), [json!({"agent": counted})]);
+        }
+    }
+}
+
+#[test]
+fn a_sender_cannot_give_a_party_a_role_that_there_is_not() {
+    let body = "input agent: party? from Alice {read: Alice, trust: Alice};
+        let is_known = |agent| agent is Carrier || agent is Shipper || agent is Alice || agent is Bob;
+        output known to all = declassify (endorse agent.map(is_known) to {trust: all}) to {read: all};";
+    assert_eq!(with_all_ones(body, json!("bob-0"), false), json!({"known": true}));
 }
 
 #[test]
