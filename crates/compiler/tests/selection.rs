@@ -122,6 +122,21 @@ fn a_bidder_computes_anything_else_only_if_it_is_claimed() {
 }
 
 #[test]
+fn a_bidder_does_not_say_what_follows_from_a_party() {
+    let body = "input agents: [party] from Carrier {read: sender, trust: sender};
+        let carriers = endorse agents.map(|agent| agent.value is Carrier) to {trust: all};
+        output carriers to all = declassify carriers to {read: all};";
+    assert_eq!(sent(&explained(&program(body))), [(32, Shared, false)]);
+}
+
+#[test]
+fn the_report_lists_what_is_taken_at_a_bidders_word() {
+    let report = explained(LANE).release_report();
+    assert!(report.contains("`claimed(offer.linehaul +| offer.fuel as u32 * miles)` is taken at the word of"));
+    assert!(explained(TENDER).claims.is_empty());
+}
+
+#[test]
 fn a_claim_that_no_sender_can_make_is_computed_by_the_committee() {
     let body = "let prices = (endorse offers to {trust: all}).map(|offer| claimed(offer.price / miles));
         output total to all = declassify claimed(prices.sum()) to {read: all};";

@@ -194,7 +194,7 @@ impl Interface {
         equivocators.into_iter().filter(aborts).min()
     }
 
-    /// `carrier-3`. A word that a cheater made up may have no role, and is `nobody-3`.
+    /// `carrier-3`. A word of no role is `nobody-3`.
     pub fn party_name(&self, party: Party) -> String {
         let role = self.roles.get(usize::from(party.role)).map_or("nobody", |role| &role.name);
         format!("{}-{}", role.to_ascii_lowercase(), party.number)

@@ -1,5 +1,6 @@
 //! What the compiler found, for people: who learns what, who can sway it, what travels how, and each variable's label.
 
+mod claims;
 mod content;
 mod html;
 mod influence;
@@ -8,6 +9,7 @@ mod releases;
 mod sway;
 mod text;
 
+pub use claims::Claim;
 pub use content::{Content, Size};
 pub use releases::{Release, ReleaseKind};
 pub use sway::{Means, Sway};
@@ -33,6 +35,8 @@ pub struct Explanation {
     pub committee: Committee,
     /// What the program takes on trust.
     pub assumption: String,
+    /// What it takes at a bidder's word.
+    pub claims: Vec<Claim>,
     /// Those that the program uses.
     pub mechanisms: Vec<Mechanism>,
     /// Every way in which anyone learns anything, in the order of the program.
@@ -67,7 +71,7 @@ pub struct Sent {
     pub name: String,
     pub bits: u32,
     pub mechanism: Mechanism,
-    /// Whether its giver computes it, unchecked, from what it was given.
+    /// Whether its giver computes it. Unless it follows from a [`Claim`], an honest bid could make it any value.
     pub computed_by_giver: bool,
 }
 
@@ -120,6 +124,7 @@ impl Split {
             assumption: format!(
                 "No more than {faults} of the {size} operators collude. Any number of bidders may collude with them."
             ),
+            claims: claims::report(&compiled, source),
             mechanisms: mechanisms_used(&stages),
             releases,
             public_anyway: releases::public_anyway(interface),

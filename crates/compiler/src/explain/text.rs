@@ -6,7 +6,11 @@ use std::{collections::BTreeSet, fmt};
 impl Explanation {
     /// Who learns what and who can sway it, and nothing else.
     pub fn release_report(&self) -> String {
-        let mut report = format!("What is taken on trust\n  {}\n\nWho learns what\n", self.assumption);
+        let mut report = format!("What is taken on trust\n  {}\n", self.assumption);
+        for claim in &self.claims {
+            report += &format!("  line {}: {}\n", claim.line, claim.text);
+        }
+        report += "\nWho learns what\n";
         for (place, release) in self.releases.iter().enumerate() {
             report += &format!("  line {}: {}\n    {}\n", release.line, release.text, release.content);
             let Some(heading) = release.sway_heading() else { continue };
@@ -68,7 +72,7 @@ impl fmt::Display for Sent {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         write!(f, "{}: {} bits, {}", self.name, self.bits, self.mechanism)?;
         if self.computed_by_giver {
-            f.write_str("; computed by its sender, so a dishonest one can send any value")?;
+            f.write_str("; computed by its sender, who can make it any value")?;
         }
         Ok(())
     }

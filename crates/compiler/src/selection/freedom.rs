@@ -28,7 +28,9 @@ pub fn free_values(draft: &Draft, survey: &Survey) -> BTreeSet<Var> {
         }
         let is_handle = |operand: Var| {
             let source = survey.source(operand);
-            free.contains(&source) && Check::HandleIsReadOnce.passes(reads[&source] == 1)
+            // An honest bid holds only real parties, which are few of all the words.
+            let is_party = draft.program[operand].ty.scalar == Scalar::Party;
+            !is_party && free.contains(&source) && Check::HandleIsReadOnce.passes(reads[&source] == 1)
         };
         let is_free = match &piece.statement {
             None => true,

@@ -92,7 +92,11 @@ impl<'a> Sender<'a> {
         }
         let mut settable = self.fields.clone();
         for statement in &self.statements {
-            let is_at_hand = |operand: &Var| self.reads[operand] == 1 && settable.contains(operand);
+            let is_at_hand = |operand: &Var| {
+                // The committee turns a sent word into a real party. In here, a party is real already, not any word.
+                let is_any_word = self.program[*operand].ty.scalar != Scalar::Party;
+                is_any_word && self.reads[operand] == 1 && settable.contains(operand)
+            };
             if self.ways(statement).iter().any(|way| way.iter().all(is_at_hand)) {
                 settable.extend(&statement.results);
             }

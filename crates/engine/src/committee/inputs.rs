@@ -130,9 +130,14 @@ impl Engine {
                 )
             }
         });
-        let fields: Vec<_> = fields.collect();
+        let mut fields: Vec<_> = fields.collect();
 
         let interface = self.compiled.interface();
+        for field in &mut fields {
+            if field.scalar == Scalar::Party {
+                *field = super::parties::real_only(interface, circuit, field.clone());
+            }
+        }
         let sole_giver =
             |auction: &&Auction| interface.sole_giver(&interface.inputs[input], &auction.parameters);
         if interface.is_single(&interface.inputs[input]) {

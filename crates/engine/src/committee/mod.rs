@@ -15,6 +15,7 @@
 mod carry;
 mod inputs;
 mod lasting;
+mod parties;
 mod outputs;
 
 pub use lasting::Dormant;
