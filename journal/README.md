@@ -18,6 +18,9 @@ If you read only five, read 01, 21, 33, 40 and 71.
 | [15](15-labels-without-listing-anyone.md) | Labels that list nobody |
 | [16](16-three-cuts.md) | Choosing mechanisms by three minimum cuts, with no solver |
 | [17](17-attacking-the-checker.md) | Attacking the checker with random programs |
+| [103](103-what-a-bidder-may-compute.md) | What a bidder may compute, now that one has bid in a rival's name |
+| [104](104-open-bids.md) | Open bids that are endorsed as if they were sealed |
+| [105](105-a-constant-that-became-a-secret.md) | A constant that became a secret, so that a sorted list could not be released |
 
 | | circuits |
 | --- | --- |

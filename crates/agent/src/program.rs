@@ -112,6 +112,8 @@ impl Description {
             public: output.public,
             schema: schema(interface, &output.shape),
         };
+        let mut assumptions = vec![explanation.assumption];
+        assumptions.extend(explanation.claims.into_iter().map(|claim| claim.text));
         Ok(Self {
             name: interface.name.clone(),
             hash: program.hash.to_string(),
@@ -121,7 +123,7 @@ impl Description {
             parameters: schema(interface, &interface.parameter_shape()),
             inputs: interface.inputs.iter().map(input).collect(),
             outputs: interface.outputs.iter().map(output).collect(),
-            assumption: explanation.assumption,
+            assumption: assumptions.join(" "),
             releases: explanation
                 .releases
                 .into_iter()

@@ -56,6 +56,12 @@ fn lane_computes_prices_at_the_carrier() {
 }
 
 #[test]
+fn lane_needs_no_claim_for_that_since_an_offer_without_fuel_has_any_price() {
+    let unmarked = explained(&LANE.replace("claimed(", "("));
+    assert_eq!(sent(&unmarked), [(8, Shared, false), (32, Shared, true)]);
+}
+
+#[test]
 fn naive_lane_shares_the_whole_offer() {
     let lane = explained_with(LANE, Options { naive: true, ..Options::default() });
     assert!(!lane.mechanisms.contains(&Local));
@@ -132,7 +138,9 @@ fn a_bidder_does_not_say_what_follows_from_a_party() {
 #[test]
 fn the_report_lists_what_is_taken_at_a_bidders_word() {
     let report = explained(LANE).release_report();
-    assert!(report.contains("`claimed(offer.linehaul +| offer.fuel as u32 * miles)` is taken at the word of"));
+    assert!(
+        report.contains("`claimed(offer.linehaul +| offer.fuel as u32 * miles)` is taken at the word of")
+    );
     assert!(explained(TENDER).claims.is_empty());
 }
 

@@ -24,7 +24,10 @@ impl Explanation {
             format!("<title>{name}, explained</title><style>\n{}</style>", include_str!("page.css")),
             format!("<h1>{name}</h1><p class=\"hash\"><code>{}</code></p>", self.hash),
             format!("<h2>Who learns what</h2><p>{}</p>", escape(&self.assumption)),
-            self.claims.iter().map(|claim| format!("<p>Line {}: {}</p>", claim.line, escape(&claim.text))).collect(),
+            self.claims
+                .iter()
+                .map(|claim| format!("<p>Line {}: {}</p>", claim.line, escape(&claim.text)))
+                .collect(),
             table(["Line", "Who", "What"], releases),
             format!("<p>Public in any case:</p><ul>{anyway}</ul>"),
             format!("<h2>The rule</h2><pre>{}</pre>", coloured(source, &self.variables)),

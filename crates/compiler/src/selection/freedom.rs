@@ -8,6 +8,8 @@
 //! - A `claimed` value is free, because the author says so.
 //! - An operation's result is free if it has *handles* that take it through every value of its type. A handle is
 //!   a free operand that nothing else reads, so it can be set for this result's sake and no other value changes.
+//! - Some operands only have to be kept out of the way. `base +| rate * miles` is free, since the sender can make
+//!   the product zero. Such a value is *zeroable*, again by operands that nothing else reads.
 //!
 //! To find the honest bid behind some bits, go through the sent values in order and set the handles of each.
 
@@ -19,28 +21,24 @@ use bulkhead_language::{
 use std::collections::{BTreeMap, BTreeSet};
 
 pub fn free_values(draft: &Draft, survey: &Survey) -> BTreeSet<Var> {
-    let reads = count_reads(survey);
-    let mut free = BTreeSet::new();
+    let mut known =
+        Known { draft, survey, reads: count_reads(survey), free: BTreeSet::new(), zeroable: BTreeSet::new() };
     for piece in &survey.pieces {
         let result = piece.results[0];
         if piece.input.is_none() || survey.is_header(result) {
             continue;
         }
-        let is_handle = |operand: Var| {
-            let source = survey.source(operand);
-            // An honest bid holds only real parties, which are few of all the words.
-            let is_party = draft.program[operand].ty.scalar == Scalar::Party;
-            !is_party && free.contains(&source) && Check::HandleIsReadOnce.passes(reads[&source] == 1)
+        let Some(statement) = &piece.statement else {
+            known.free.insert(result);
+            continue;
         };
-        let is_free = match &piece.statement {
-            None => true,
-            Some(statement) => is_onto(draft, statement, is_handle),
-        };
-        if is_free {
-            free.insert(result);
+        if known.is_onto(statement) {
+            known.free.insert(result);
+        } else if known.can_give_zero(&statement.op) {
+            known.zeroable.insert(result);
         }
     }
-    free
+    known.free
 }
 
 /// How often each value is read. All that the committee does with a value counts as one more.
@@ -62,29 +60,89 @@ fn count_reads(survey: &Survey) -> BTreeMap<Var, usize> {
     counts
 }
 
-/// Whether the handles among its operands can give it every result, whatever the other operands are.
-fn is_onto(draft: &Draft, statement: &Statement, is_handle: impl Fn(Var) -> bool) -> bool {
-    let scalar = draft.program[statement.results[0]].ty.scalar;
-    // A computed party could be taken for a sender.
-    if scalar == Scalar::Party {
-        return false;
+/// What has been found of the values so far.
+struct Known<'a> {
+    draft: &'a Draft,
+    survey: &'a Survey,
+    reads: BTreeMap<Var, usize>,
+    free: BTreeSet<Var>,
+    /// Those that are not free, but can be made zero.
+    zeroable: BTreeSet<Var>,
+}
+
+impl Known<'_> {
+    fn scalar(&self, var: Var) -> Scalar {
+        self.draft.program[var].ty.scalar
     }
-    match &statement.op {
-        Op::Claim(_) => true,
-        Op::Not(value) => is_handle(*value),
-        Op::Cast(value) => is_handle(*value) && scalar.bits() <= draft.program[*value].ty.scalar.bits(),
-        // These can be solved for either operand.
-        Op::Binary(Binary::Add | Binary::Subtract | Binary::Xor, left, right) => {
-            is_handle(*left) || is_handle(*right)
+
+    fn is_read_once(&self, operand: Var) -> bool {
+        Check::HandleIsReadOnce.passes(self.reads[&self.survey.source(operand)] == 1)
+    }
+
+    fn is_handle(&self, operand: Var) -> bool {
+        // An honest bid holds only real parties, which are few of all the words.
+        let is_party = self.scalar(operand) == Scalar::Party;
+        !is_party && self.free.contains(&self.survey.source(operand)) && self.is_read_once(operand)
+    }
+
+    fn can_be_zero(&self, operand: Var) -> bool {
+        let is_zeroable = self.zeroable.contains(&self.survey.source(operand));
+        self.is_handle(operand) || (is_zeroable && self.is_read_once(operand))
+    }
+
+    /// Whether the sender can give it every result, whatever the operands are that it does not control.
+    fn is_onto(&self, statement: &Statement) -> bool {
+        let scalar = self.scalar(statement.results[0]);
+        // A computed party could be taken for a sender.
+        if scalar == Scalar::Party {
+            return false;
         }
-        // Each of the others gives its left operand for some right one: `x * 1`, `x % 0`, `x << 0`.
-        Op::Binary(_, left, right) => is_handle(*left) && is_handle(*right),
-        Op::Equal(left, right) => is_handle(*left) || is_handle(*right),
-        // One side would not do: nothing is less than zero.
-        Op::Less(pairs) => pairs.first().is_some_and(|&(left, right)| is_handle(left) && is_handle(right)),
-        Op::Select { condition, then, otherwise } => {
-            [condition, then, otherwise].into_iter().filter(|&&operand| is_handle(operand)).count() >= 2
+        match statement.op {
+            Op::Claim(_) => true,
+            Op::Not(value) => self.is_handle(value),
+            Op::Cast(value) => self.is_handle(value) && scalar.bits() <= self.scalar(value).bits(),
+            Op::Binary(binary, left, right) => self.is_binary_onto(binary, left, right),
+            Op::Equal(left, right) => self.is_handle(left) || self.is_handle(right),
+            // One side would not do: nothing is less than zero.
+            Op::Less(ref pairs) => {
+                pairs.first().is_some_and(|&(left, right)| self.is_handle(left) && self.is_handle(right))
+            }
+            Op::Select { condition, then, otherwise } => {
+                [condition, then, otherwise].into_iter().filter(|&operand| self.is_handle(operand)).count()
+                    >= 2
+            }
+            _ => false,
         }
-        _ => false,
+    }
+
+    fn is_binary_onto(&self, binary: Binary, left: Var, right: Var) -> bool {
+        let passes_left = self.is_handle(left) && self.can_be_zero(right);
+        let passes_right = self.can_be_zero(left) && self.is_handle(right);
+        match binary {
+            // These can be solved for either operand.
+            Binary::Add | Binary::Subtract | Binary::Xor => self.is_handle(left) || self.is_handle(right),
+            // A zero on either side lets the other through.
+            Binary::SaturatingAdd | Binary::Or => passes_left || passes_right,
+            // A zero on the right does.
+            Binary::SaturatingSubtract | Binary::Remainder | Binary::ShiftLeft | Binary::ShiftRight => {
+                passes_left
+            }
+            // These need a one, or all ones, on the right.
+            Binary::Multiply | Binary::SaturatingMultiply | Binary::Divide | Binary::And => {
+                self.is_handle(left) && self.is_handle(right)
+            }
+        }
+    }
+
+    fn can_give_zero(&self, op: &Op) -> bool {
+        match *op {
+            Op::Cast(value) => self.can_be_zero(value),
+            Op::Binary(Binary::Multiply | Binary::SaturatingMultiply | Binary::And, left, right) => {
+                self.can_be_zero(left) || self.can_be_zero(right)
+            }
+            // Every operator gives zero for two zeros.
+            Op::Binary(_, left, right) => self.can_be_zero(left) && self.can_be_zero(right),
+            _ => false,
+        }
     }
 }

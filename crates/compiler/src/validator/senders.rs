@@ -2,8 +2,9 @@
 //! yields must be one that an honest bid leads to, once each `claimed` value is the sender's to pick.
 //!
 //! Selection reasons about the whole program before it is cut. This reads the sender's finished program alone, and
-//! shares no code with it. A value is *settable* if it is a field of the bid or a claim, or if it takes every value
-//! of its type by way of settable operands that nothing else reads. Each yield must be settable, and sent once.
+//! shares no code with it. It finds which *goals* an honest sender can reach: to give a value any word, or to make it
+//! zero. A goal is reached by way of goals for operands that nothing else reads, so that reaching one undoes no
+//! other. Each yield must be able to take any word, and be sent once.
 
 use super::Flaw;
 use crate::choreography::{Action, Choreography, Place};
@@ -42,8 +43,14 @@ struct Sender<'a> {
     reads: BTreeMap<Var, usize>,
 }
 
-/// Operands that, set together, give an operation any result that is wanted.
-type Way = Vec<Var>;
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Goal {
+    Any(Var),
+    Zero(Var),
+}
+
+/// Goals for operands that together reach a goal for the result.
+type Way = Vec<Goal>;
 
 impl<'a> Sender<'a> {
     fn new(program: &'a Program) -> Self {
@@ -90,62 +97,99 @@ impl<'a> Sender<'a> {
             }
             *self.reads.entry(var).or_default() += 1;
         }
-        let mut settable = self.fields.clone();
+        let mut reached: BTreeSet<Goal> = self.fields.iter().map(|&field| Goal::Any(field)).collect();
         for statement in &self.statements {
-            let is_at_hand = |operand: &Var| {
-                // The committee turns a sent word into a real party. In here, a party is real already, not any word.
-                let is_any_word = self.program[*operand].ty.scalar != Scalar::Party;
-                is_any_word && self.reads[operand] == 1 && settable.contains(operand)
-            };
-            if self.ways(statement).iter().any(|way| way.iter().all(is_at_hand)) {
-                settable.extend(&statement.results);
+            let &[result] = &statement.results[..] else { continue };
+            if self.can_take(&self.ways_to_any(result, &statement.op), &reached) {
+                reached.insert(Goal::Any(result));
+            }
+            if self.can_take(&ways_to_zero(self.scalar(result), &statement.op), &reached) {
+                reached.insert(Goal::Zero(result));
             }
         }
-        match yields.iter().find(|var| !settable.contains(var)) {
+        match yields.iter().find(|&&var| !reached.contains(&Goal::Any(var))) {
             Some(&var) => Err(Flaw::Forgeable(var)),
             None => Ok(()),
         }
     }
 
-    fn ways(&self, statement: &Statement) -> Vec<Way> {
-        let &[result] = &statement.results[..] else { return Vec::new() };
-        let scalar = self.program[result].ty.scalar;
+    fn scalar(&self, var: Var) -> Scalar {
+        self.program[var].ty.scalar
+    }
+
+    fn can_take(&self, ways: &[Way], reached: &BTreeSet<Goal>) -> bool {
+        let is_at_hand = |&goal: &Goal| {
+            let (Goal::Any(operand) | Goal::Zero(operand)) = goal;
+            // The committee turns a sent word into a real party. In here a party is real already, and not any word.
+            if self.scalar(operand) == Scalar::Party || self.reads[&operand] != 1 {
+                return false;
+            }
+            reached.contains(&goal) || reached.contains(&Goal::Any(operand))
+        };
+        ways.iter().any(|way| way.iter().all(is_at_hand))
+    }
+
+    fn ways_to_any(&self, result: Var, op: &Op) -> Vec<Way> {
+        let any = |operands: &[Var]| operands.iter().map(|&operand| Goal::Any(operand)).collect::<Way>();
+        let scalar = self.scalar(result);
         if scalar == Scalar::Party {
             return Vec::new();
         }
-        match statement.op {
+        match *op {
             Op::Claim(value) if !self.from_envelope.contains(&value) => vec![Way::new()],
-            Op::Not(value) => vec![vec![value]],
-            Op::Cast(value) if self.program[value].ty.scalar.mask() >= scalar.mask() => vec![vec![value]],
-            Op::Binary(binary, left, right) => binary_ways(binary, scalar, left, right),
-            Op::Equal(left, right) => vec![vec![left], vec![right]],
-            Op::Less(ref pairs) => pairs.iter().take(1).map(|&(left, right)| vec![left, right]).collect(),
+            Op::Not(value) => vec![any(&[value])],
+            Op::Cast(value) if self.scalar(value).mask() >= scalar.mask() => vec![any(&[value])],
+            Op::Binary(binary, left, right) => binary_ways_to_any(in_miniature(binary, scalar), left, right),
+            Op::Equal(left, right) => vec![any(&[left]), any(&[right])],
+            Op::Less(ref pairs) => pairs.iter().take(1).map(|&(left, right)| any(&[left, right])).collect(),
             Op::Select { condition, then, otherwise } => {
-                vec![vec![then, otherwise], vec![condition, then], vec![condition, otherwise]]
+                vec![any(&[then, otherwise]), any(&[condition, then]), any(&[condition, otherwise])]
             }
             _ => Vec::new(),
         }
     }
 }
 
-/// Selection has a table of the operators that are onto. This asks the arithmetic itself, on 3-bit numbers.
-fn binary_ways(binary: Binary, scalar: Scalar, left: Var, right: Var) -> Vec<Way> {
-    let small = if scalar.is_signed() { Scalar::Signed(3) } else { Scalar::Unsigned(3) };
-    let reaches_all = |result: &dyn Fn(u64) -> u64| (0..8).map(result).collect::<BTreeSet<_>>().len() == 8;
-    let onto_by_left = |right: u64| reaches_all(&|left| binary.apply(small, left, right));
-    let onto_by_right = |left: u64| reaches_all(&|right| binary.apply(small, left, right));
+/// The words of a 3-bit type.
+const WORDS: std::ops::Range<u64> = 0..8;
 
-    let mut ways = Vec::new();
-    if (0..8).all(onto_by_left) {
-        ways.push(vec![left]);
+/// Selection has a table of what each operator can do. This file asks the arithmetic itself, on 3-bit numbers.
+fn in_miniature(binary: Binary, scalar: Scalar) -> impl Fn(u64, u64) -> u64 {
+    let small = if scalar.is_signed() { Scalar::Signed(3) } else { Scalar::Unsigned(3) };
+    move |left, right| binary.apply(small, left, right)
+}
+
+fn binary_ways_to_any(apply: impl Fn(u64, u64) -> u64, left: Var, right: Var) -> Vec<Way> {
+    let reaches_all =
+        |result: &dyn Fn(u64) -> u64| WORDS.map(result).collect::<BTreeSet<_>>().len() == WORDS.count();
+    let onto_by_left = |right: u64| reaches_all(&|left| apply(left, right));
+    let onto_by_right = |left: u64| reaches_all(&|right| apply(left, right));
+    possible([
+        (WORDS.into_iter().all(onto_by_left), vec![Goal::Any(left)]),
+        (WORDS.into_iter().all(onto_by_right), vec![Goal::Any(right)]),
+        (onto_by_left(0), vec![Goal::Any(left), Goal::Zero(right)]),
+        (onto_by_right(0), vec![Goal::Zero(left), Goal::Any(right)]),
+        (WORDS.into_iter().any(onto_by_left), vec![Goal::Any(left), Goal::Any(right)]),
+    ])
+}
+
+fn ways_to_zero(scalar: Scalar, op: &Op) -> Vec<Way> {
+    match *op {
+        Op::Cast(value) => vec![vec![Goal::Zero(value)]],
+        Op::Binary(binary, left, right) => {
+            let apply = in_miniature(binary, scalar);
+            possible([
+                (WORDS.into_iter().all(|other| apply(0, other) == 0), vec![Goal::Zero(left)]),
+                (WORDS.into_iter().all(|other| apply(other, 0) == 0), vec![Goal::Zero(right)]),
+                (apply(0, 0) == 0, vec![Goal::Zero(left), Goal::Zero(right)]),
+            ])
+        }
+        _ => Vec::new(),
     }
-    if (0..8).all(onto_by_right) {
-        ways.push(vec![right]);
-    }
-    if (0..8).any(onto_by_left) {
-        ways.push(vec![left, right]);
-    }
-    ways
+}
+
+fn possible(ways: impl IntoIterator<Item = (bool, Way)>) -> Vec<Way> {
+    ways.into_iter().filter(|(works, _)| *works).map(|(_, way)| way).collect()
 }
 
 #[cfg(test)]
@@ -200,6 +244,17 @@ mod tests {
                 Some(Op::Binary(Binary::Multiply, parameters[2], parameters[other]))
             });
             assert_eq!(refused, is_forgeable, "parameter {other}");
+        }
+    }
+
+    #[test]
+    fn a_saturating_sum_needs_a_term_that_can_be_zero() {
+        for (binary, is_forgeable) in [(Binary::And, false), (Binary::Or, true)] {
+            let refused = is_refused("bid.a +| bid.b * miles", |_, op| match *op {
+                Op::Binary(Binary::Multiply, left, right) => Some(Op::Binary(binary, left, right)),
+                _ => None,
+            });
+            assert_eq!(refused, is_forgeable, "{binary:?}");
         }
     }
 

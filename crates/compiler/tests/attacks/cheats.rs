@@ -110,7 +110,13 @@ fn a_word_that_is_no_party_counts_as_the_zero_party() {
         output agent to all = declassify (endorse agent to {trust: all}) to {read: all};";
     let open = body.replace("read: Alice", "read: all");
     // The roles are Carrier, Shipper, Alice and Bob. A word is a number above the 8 bits of a role.
-    let cases = [(u32::MAX, "carrier-0"), (4, "carrier-0"), (5 << 8 | 2, "carrier-0"), (3, "bob-0"), (9 << 8 | 1, "shipper-9")];
+    let cases = [
+        (u32::MAX, "carrier-0"),
+        (4, "carrier-0"),
+        (5 << 8 | 2, "carrier-0"),
+        (3, "bob-0"),
+        (9 << 8 | 1, "shipper-9"),
+    ];
     for body in [body, &open] {
         let engine = accepted(body, false).1;
         for (word, counted) in cases {

@@ -108,6 +108,7 @@ impl Generator {
             1 => format!("(!{first})"),
             2 => format!("min({first}, {})", self.number(less, with_slot)),
             3 => format!("({first} {} {})", self.pick(&["<<", ">>"]), self.number(less, with_slot)),
+            6 => format!("({first} {} {} * miles)", self.pick(&OPERATORS), self.leaf(with_slot)),
             4 | 5 => {
                 let condition = self.flag(less, with_slot);
                 format!("(if {condition} {{ {first} }} else {{ {} }})", self.number(less, with_slot))

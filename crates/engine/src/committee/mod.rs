@@ -15,8 +15,8 @@
 mod carry;
 mod inputs;
 mod lasting;
-mod parties;
 mod outputs;
+mod parties;
 
 pub use lasting::Dormant;
 
