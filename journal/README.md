@@ -90,3 +90,6 @@ If you read only five, read 01, 21, 33, 40 and 71.
 | [110](110-a-retired-rule.md) | A retired rule |
 | [107](107-what-a-release-is-and-who-sways-it.md) | What a release is, and who can sway it |
 | [108](108-checks-that-did-not-check.md) | Checks that did not check |
+| [117](117-what-a-peer-can-take-from-the-host.md) | What a peer can take from the host |
+| [118](118-a-budget-for-decoding.md) | A budget for decoding, and two smaller holes |
+| [119](119-a-model-that-runs-the-real-intake.md) | A model that runs the real intake |

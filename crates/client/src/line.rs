@@ -16,6 +16,8 @@ use std::{sync::Arc, time::Duration};
 use tokio::sync::mpsc;
 
 const LIMITS: Limits = Limits { kind: LinkKind::Bidder, frame_bytes: 64 << 20, queue_bytes: 16 << 20 };
+/// A receipt for some 7,000 sheets.
+const LARGE_NEWS_BYTES: usize = 256 << 10;
 const PAUSE_MIN: Duration = Duration::from_millis(50);
 const PAUSE_MAX: Duration = Duration::from_secs(2);
 const CONNECT_PATIENCE: Duration = Duration::from_secs(15);
@@ -135,9 +137,10 @@ impl Line {
         self.greet(link).await?;
         link.sender.send(codec::encode(&Request::Links));
         loop {
-            match decode(&link.receiver.recv().await?)? {
+            let frame = link.receiver.recv().await?;
+            match decode(&frame)? {
                 Reply::Links(count) => return Some(count),
-                reply => self.dispatch(reply).await?,
+                reply => self.dispatch(reply, frame.len()).await?,
             }
         }
     }
@@ -146,7 +149,7 @@ impl Line {
     async fn converse(&self, mut link: Link) -> Option<()> {
         self.greet(&mut link).await?;
         self.board.connected(self.operator, link.sender.clone());
-        self.tell_courier(News::Connected).await?;
+        self.tell_courier(News::Connected, 0).await?;
         // Looking is not free for a gateway with hundreds of bidders, and gains little if it is the only one.
         let silence = if self.contact.gateways.len() > 1 { SILENCE } else { SILENCE * 4 };
         let mut check = self.host.sleep(self.host.rng().random_range(Duration::ZERO..silence));
@@ -156,7 +159,8 @@ impl Line {
                 biased;
                 frame = link.receiver.recv() => {
                     (silences, idle, heard_at_business) = (0, 0, self.board.business());
-                    self.dispatch(decode(&frame?)?).await?;
+                    let frame = frame?;
+                    self.dispatch(decode(&frame)?, frame.len()).await?;
                 }
                 () = &mut check => {
                     match silences {
@@ -199,11 +203,13 @@ impl Line {
         None
     }
 
-    async fn dispatch(&self, reply: Reply) -> Option<()> {
+    async fn dispatch(&self, reply: Reply, frame_bytes: usize) -> Option<()> {
         match reply {
-            Reply::Receipt(receipt) => self.tell_courier(News::Receipt(receipt)).await,
-            Reply::Refused { sheets, reason } => self.tell_courier(News::Refused { sheets, reason }).await,
-            Reply::ClosesMoved(closes) => self.tell_courier(News::ClosesMoved(closes)).await,
+            Reply::Receipt(receipt) => self.tell_courier(News::Receipt(receipt), frame_bytes).await,
+            Reply::Refused { sheets, reason } => {
+                self.tell_courier(News::Refused { sheets, reason }, frame_bytes).await
+            }
+            Reply::ClosesMoved(closes) => self.tell_courier(News::ClosesMoved(closes), frame_bytes).await,
             reply => {
                 self.board.deliver(self.operator, reply);
                 Some(())
@@ -211,9 +217,16 @@ impl Line {
         }
     }
 
-    async fn tell_courier(&self, news: News) -> Option<()> {
-        self.courier.send((self.operator, news)).await.ok()
+    async fn tell_courier(&self, news: News, frame_bytes: usize) -> Option<()> {
+        enqueue(&self.courier, (self.operator, news), frame_bytes).await
     }
+}
+
+/// The queue counts messages, not bytes. So a large one waits until it is empty, and a cheater cannot fill it with those.
+async fn enqueue<T>(queue: &mpsc::Sender<T>, message: T, frame_bytes: usize) -> Option<()> {
+    let places = if frame_bytes > LARGE_NEWS_BYTES { queue.max_capacity() } else { 1 };
+    queue.reserve_many(places).await.ok()?.next()?.send(message);
+    Some(())
 }
 
 /// Nothing in the frame has been checked yet, and its sender may be a cheater.
@@ -225,6 +238,7 @@ fn decode(frame: &[u8]) -> Option<Reply> {
 mod tests {
     use super::*;
     use bulkhead_protocol::bidder::Interest;
+    use futures::FutureExt;
 
     /// A list of so many auctions without parameters, which take two bytes each on the wire and 32 in memory.
     fn listing(auctions: usize) -> Vec<u8> {
@@ -235,6 +249,17 @@ mod tests {
         frame.extend(codec::encode(&auctions));
         frame.resize(frame.len() + 2 * auctions, 0);
         frame
+    }
+
+    #[test]
+    fn the_couriers_queue_holds_one_large_message_at_a_time() {
+        let (queue, mut courier) = mpsc::channel(64);
+        let is_taken = |frame_bytes| enqueue(&queue, (), frame_bytes).now_or_never().is_some();
+        assert!(is_taken(LIMITS.frame_bytes));
+        assert!(!is_taken(LIMITS.frame_bytes));
+        assert!(is_taken(200));
+        while courier.try_recv().is_ok() {}
+        assert!(is_taken(LIMITS.frame_bytes));
     }
 
     #[test]

@@ -14,6 +14,7 @@ use bulkhead_host::Host;
 use bulkhead_log::{Final, Verifier};
 use bulkhead_primitives::{DeploymentId, Shard, codec};
 use bulkhead_protocol::{
+    bidder::REPLY_LIST_BYTES_MAX,
     genesis::{Genesis, Unanimous},
     ledger::{Deployment, Ledger},
     record::Record,
@@ -50,7 +51,7 @@ impl PublicRecord {
         let roster = genesis.statement.roster().context("the genesis has no committee")?;
         let (mut verifier, mut log) = (Verifier::new(&roster), Vec::new());
         let take = |bytes: &[u8]| {
-            let mut next: Final = codec::decode(bytes).ok()?;
+            let mut next: Final = codec::decode_within(bytes, REPLY_LIST_BYTES_MAX).ok()?;
             // Operators group blocks differently, so this one's next lot may begin with some that we have.
             next.blocks.retain(|block| block.view > verifier.tip().view);
             verifier.extend(&next).ok()?;

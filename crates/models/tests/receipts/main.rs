@@ -322,8 +322,11 @@ impl Model for Intakes {
 
 #[test]
 fn a_saved_sheet_is_never_lost() {
-    let checker = Intakes { bug: None }.checker().threads(4).spawn_dfs().join();
+    let search = Intakes { bug: None }.checker().threads(4).finish_when(HasDiscoveries::AnyFailures);
+    let checker = search.spawn_dfs().join();
     println!("{} states, to a depth of {}", checker.unique_state_count(), checker.max_depth());
+    checker.assert_no_discovery(COUNTS);
+    checker.assert_no_discovery(IS_KEPT);
     checker.assert_properties();
 }
 
