@@ -11,6 +11,7 @@
 //! Left out:
 //! - Holds. Every seal gets those that it needs, which only gives the search more to try.
 //! - Seals that have the sheet. Once one is in the log, the sheet counts.
+//! - Time. A window closes whenever the search likes, so a close that the log moves is not told from a late one.
 //! - Crashes between a write and its sync, quotas, and the worker's judgement of its disk, which is a [`Belief`] here.
 #![allow(clippy::unwrap_used)]
 
