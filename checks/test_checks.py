@@ -128,7 +128,7 @@ def sealed_twice(doctor):
     doctor.events += [again, doctor.last("saved") | {"sheet": again["sheet"]}]
 
 
-def abort_as_too_large(doctor):
+def abort_naming_nobody(doctor):
     for event in doctor.all("result", auction=3):
         event.pop("public", None)
         event.update(outcome="abort", guilty="nobody-0", private=None)
@@ -179,8 +179,8 @@ DOCTORINGS = [
     ("only_the_guilty_are_named", "names", lambda d: d.last("result", named=[]).update(named=["carrier-0"])),
     ("only_the_guilty_are_named", "names []", lambda d: update(d.all("result"), named=[])),
     ("only_the_guilty_are_named", "names", lambda d: d.last("result").update(guilty="shipper-99")),
-    ("only_the_guilty_are_named", "nobody-0", abort_as_too_large),
-    ("results_are_central", "wrong result", abort_as_too_large),
+    ("only_the_guilty_are_named", "nobody-0", abort_naming_nobody),
+    ("results_are_central", "wrong result", abort_naming_nobody),
     ("only_the_guilty_are_named", "the report names", lambda d: d.report(named_bidders=[])),
     ("only_the_guilty_are_named", "on two sheets", sealed_twice),
     ("only_the_guilty_are_named", "honest, and named", lambda d: d.report(named=["operator-3"])),

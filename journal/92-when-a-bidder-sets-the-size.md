@@ -12,6 +12,8 @@ survive `endorse`, since a cheater may have skipped the `min`. No example had to
 
 ## A batch of too many rows failed for ever
 
+The abort that this section describes was [removed later](115-no-round-is-too-large.md).
+
 Every operator met the same error and the shard never had a result. With a rule that compares all bids with each other,
 65 bidders with full slots were enough to pass the limit of 2^28 rows.
 

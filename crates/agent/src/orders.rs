@@ -82,8 +82,10 @@ pub fn check(
                 "{} may not give `{name}` in auction {auction}",
                 interface.party_name(party)
             ));
-        } else if !declared.slots && slot != 0 {
+        } else if declared.slots == 1 && slot != 0 {
             return Err(format!("`{name}` has only slot 0"));
+        } else if u16::from(slot) >= declared.slots {
+            return Err(format!("`{name}` has only slots 0 to {}", declared.slots - 1));
         } else if withdraw == value.is_some() {
             return Err("give either a `value` or `\"withdraw\": true`".into());
         } else if let Some(earlier) = taken.insert((auction, slot), row) {

@@ -101,7 +101,7 @@ impl Description {
         let input = |input: &interface::Input| Input {
             name: input.name.clone(),
             stage: input.stage,
-            slots: if input.slots { 256 } else { 1 },
+            slots: input.slots,
             mine: input.givers.iter().any(is_mine),
             readers: readers(&input.name),
             schema: schema(interface, &input.shape),

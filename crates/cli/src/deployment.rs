@@ -6,13 +6,42 @@ use crate::{
 };
 use anyhow::Result;
 use bulkhead_engine::Engine;
-use bulkhead_language::{Source, interface::Interface};
-use bulkhead_protocol::motion::Program;
+use bulkhead_language::{
+    Source,
+    interface::{Interface, MAX_SLOTS},
+};
+use bulkhead_primitives::{Party, PublicKey};
+use bulkhead_protocol::{
+    motion::{Bidder, Program},
+    sheet::DEFAULT_QUOTA_BYTES,
+};
 use bulkhead_sharing::Shape;
 use std::{path::Path, sync::Arc};
 
-/// What a party may send to one shard of one window, unless its admission says otherwise.
-pub const QUOTA_BYTES: u64 = 64 << 20;
+/// The most slots that newcomers can have, if `largest_auction` says how many bids one input could then get.
+///
+/// They take at most half of the room that is left, unless that is less than a slot each, so that later parties
+/// find some too.
+pub fn slots_that_fit(program: &Program, largest_auction: impl Fn(u16) -> u64) -> u16 {
+    let Some(most_bids) = program.max_auction_bids else { return MAX_SLOTS };
+    let half_way = largest_auction(0).midpoint(most_bids);
+    let mut slots = MAX_SLOTS;
+    while slots > 1 && largest_auction(slots) > half_way {
+        slots /= 2;
+    }
+    slots
+}
+
+/// Bidders for a deployment that has none yet, with the default quota and as many slots as fit.
+pub fn first_bidders(program: &Program, keys: Vec<(Party, PublicKey)>) -> Vec<Bidder> {
+    let slots = slots_that_fit(program, |slots| {
+        let parties: Vec<_> = keys.iter().map(|(party, _)| (*party, slots)).collect();
+        program.form.largest_auction(&parties)
+    });
+    keys.into_iter()
+        .map(|(party, key)| Bidder { party, key, quota_bytes: DEFAULT_QUOTA_BYTES, slots })
+        .collect()
+}
 
 #[derive(Debug, Clone, clap::Args)]
 #[command(next_help_heading = "Compiling and deploying")]
@@ -26,6 +55,9 @@ pub struct Compilation {
     #[arg(long, value_name = "N", default_value_t = Shape::STANDARD.streams())]
     #[arg(value_parser = clap::value_parser!(u8).range(1..=i64::from(Shape::LARGEST.streams())))]
     pub streams: u8,
+    /// The memory that one auction may take. No party is admitted whose slots could make one larger
+    #[arg(long, value_name = "MIB", default_value_t = bulkhead_deployment::AUCTION_BUDGET_BYTES >> 20)]
+    pub auction_budget: u64,
 }
 
 /// A program that has compiled.
@@ -55,6 +87,8 @@ impl Compilation {
         let shards = self.shards.unwrap_or(workers.clamp(1, u16::MAX.into()) as u16);
         let doublings = Shape::STANDARD.block_groups().ilog2() as u8;
         let shape = Shape::new(self.streams, doublings).unwrap_or(Shape::STANDARD);
-        bulkhead_deployment::describe(name, &rule.source, &rule.engine, shards, shape)
+        let most_bids = rule.engine.most_bids_within(self.auction_budget.saturating_mul(1 << 20));
+        let program = bulkhead_deployment::describe(name, &rule.source, &rule.engine, shards, shape);
+        Program { max_auction_bids: Some(most_bids), ..program }
     }
 }

@@ -2,7 +2,7 @@
 
 use crate::{
     access::ADMIN_KEY,
-    deployment::{QUOTA_BYTES, Rule},
+    deployment::{Rule, first_bidders},
     files, home,
     supervisor::keep_running,
 };
@@ -14,7 +14,7 @@ use bulkhead_host::{Host, Runtime, Threads};
 use bulkhead_primitives::{DeploymentId, Party, Window};
 use bulkhead_protocol::{
     admin::Phase,
-    motion::{Bidder, Change, Program, Schedule},
+    motion::{Change, Program, Schedule},
     operator::Policy,
 };
 use bulkhead_workload::{Arbitrary, Row, Tidewater, Workload};
@@ -111,10 +111,13 @@ impl Playground {
         let deployment = admin.deployment(&self.program.name).await;
         let bidder = |&party| {
             let key = home::create(&self.home(party), admin.cluster(), &self.program.name)?;
-            Ok(Bidder { party, key, quota_bytes: QUOTA_BYTES })
+            Ok((party, key))
         };
         admin
-            .change(Change::Admit { deployment, bidders: parties.iter().map(bidder).collect::<Result<_>>()? })
+            .change(Change::Admit {
+                deployment,
+                bidders: first_bidders(&self.program, parties.iter().map(bidder).collect::<Result<_>>()?),
+            })
             .await?;
         Ok(deployment)
     }

@@ -283,7 +283,10 @@ impl Setting {
             form if !form.may_come_from(party, parameters) => {
                 Err(format!("this party may not give this input in auction {auction}"))
             }
-            form if u16::from(slot) >= form.slots => Err("this input has only slot 0".into()),
+            form if form.slots == 1 && slot != 0 => Err("this input has only slot 0".into()),
+            form if u16::from(slot) >= form.slots => {
+                Err(format!("this input has only slots 0 to {}", form.slots - 1))
+            }
             _ => Ok(Seat { window, auction, parameters, party }),
         }
     }

@@ -14,6 +14,9 @@ use bulkhead_protocol::{
 use bulkhead_sharing::Shape;
 use std::sync::Arc;
 
+/// The memory that one auction may take, unless the operators state another budget.
+pub const AUCTION_BUDGET_BYTES: u64 = 1 << 30;
+
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
     #[error("the program does not compile:\n{0}")]
@@ -33,6 +36,7 @@ pub fn describe(name: &str, source: &str, engine: &Engine, shards: u16, shape: S
         form: form(engine),
         shards,
         shape,
+        max_auction_bids: Some(engine.most_bids_within(AUCTION_BUDGET_BYTES)),
     }
 }
 
@@ -58,7 +62,7 @@ fn form(engine: &Engine) -> Form {
     let input = |(index, input): (usize, &interface::Input)| InputForm {
         stage: input.stage,
         givers: input.givers.iter().map(giver).collect(),
-        slots: if input.slots { 256 } else { 1 },
+        slots: input.slots,
         clear_bytes: engine.sizes(index).clear_bytes,
         sealed_bytes: engine.sizes(index).sealed_bytes,
     };
@@ -85,6 +89,23 @@ mod tests {
         assert!(load(&program).is_ok());
         program.hash = bulkhead_primitives::Digest::ZERO;
         assert!(matches!(load(&program), Err(Error::Different)));
+    }
+
+    #[test]
+    fn the_default_budget_lets_all_of_tidewater_fill_every_slot() {
+        for source in [
+            include_str!("../../../examples/lane.bh"),
+            include_str!("../../../examples/capacity.bh"),
+            include_str!("../../../examples/market.bh"),
+            include_str!("../../../examples/tender.bh"),
+        ] {
+            let engine = Engine::new(Arc::new(compile(source, Default::default()).unwrap()));
+            let program = describe("rule", source, &engine, 1, Shape::SMALL);
+            let carriers = (0..40).map(|number| Party { role: 0, number });
+            let shippers = (0..600).map(|number| Party { role: 1, number });
+            let parties: Vec<_> = carriers.chain(shippers).map(|party| (party, 256)).collect();
+            assert!(Some(program.form.largest_auction(&parties)) <= program.max_auction_bids);
+        }
     }
 
     /// Two bids for such an input could not be cleared, and the deployment would stop for good.

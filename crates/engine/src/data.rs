@@ -5,8 +5,8 @@ use bulkhead_circuit::{Circuit, Route};
 use bulkhead_language::ir::Type;
 use std::sync::Arc;
 
-/// No operation makes more rows than this in one batch. A column of 32 bits in shares then takes 200 MB.
-const MAX_ROWS: u64 = 1 << 24;
+/// Rows are numbered in 32 bits.
+const MAX_ROWS: u64 = 1 << 31;
 
 /// A scalar, a list or a list of lists in each lane, flattened: all the scalars lie end to end in one
 /// column, and each level of nesting only says where its runs end. Cheap to clone.

@@ -125,7 +125,7 @@ fn made_up_places(input: &Input, parameters: &[u64], bids: usize) -> impl Iterat
         Some(Giver::Parameter(word)) => (Party::from_word(parameters.get(*word).copied().unwrap_or(0)), 1),
         None => (Party::from_word(0), 0),
     };
-    let slots = move |rank: usize| if input.slots { (bids / 4 / (rank + 1)).clamp(1, 256) } else { 1 };
+    let slots = move |rank: usize| (bids / 4 / (rank + 1)).clamp(1, input.slots.into());
     let places = (0..members).flat_map(move |rank| {
         (0..slots(rank)).map(move |slot| (Party { number: first.number + rank as u32, ..first }, slot as u8))
     });

@@ -19,6 +19,7 @@ mod commitment;
 mod committee;
 mod data;
 mod estimate;
+mod footprint;
 mod layout;
 mod machine;
 mod rehearsal;
@@ -29,13 +30,14 @@ pub use bulkhead_circuit::Shape;
 pub use commitment::Opening;
 pub use committee::Dormant;
 pub use estimate::Estimate;
+pub use footprint::Footprint;
 pub use layout::Sizes;
 pub use rehearsal::{Rehearsal, rehearse, rehearse_with};
 
 use bulkhead_compiler::Compiled;
 use bulkhead_language::{Mismatch, interface::Interface};
 use layout::Layout;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 /// One compiled program, ready to be run in any role. Cheap to clone.
 #[derive(Clone)]
@@ -44,6 +46,8 @@ pub struct Engine {
     /// For each input.
     layouts: Arc<[Layout]>,
     shape: Shape,
+    /// [`Engine::bytes_a_bid`], for each power of two.
+    bytes_a_bid: Arc<[OnceLock<u64>; 32]>,
 }
 
 /// No error depends on a secret, so where one operator meets one, all do.
@@ -55,11 +59,9 @@ pub enum Error {
     NotAGiver,
     #[error("the {0} does not fit this program")]
     Malformed(&'static str),
-    /// [`Engine::clear`] never returns this or the next. It aborts the auctions that are the cause.
-    #[error("the program builds a list, or runs a loop, that is too long")]
+    /// Admission keeps auctions far below this, unless the deployment has no budget.
+    #[error("the program builds a list with more rows than can be numbered")]
     TooLarge,
-    #[error("the program turns out too large after releasing what may follow from a random value")]
-    TooLargeToRetry,
     /// A fault in the compiler.
     #[error("the compiled program is not valid: {0}")]
     Invalid(&'static str),
@@ -70,7 +72,7 @@ impl Engine {
     pub fn new(compiled: Arc<Compiled>) -> Self {
         let layouts =
             (0..compiled.interface().inputs.len()).map(|input| Layout::of(&compiled, input)).collect();
-        Self { shape: estimate::shape(&compiled), compiled, layouts }
+        Self { shape: estimate::shape(&compiled), compiled, layouts, bytes_a_bid: Arc::default() }
     }
 
     /// With circuits of another shape than the program's network calls for, to compare them. Operators that

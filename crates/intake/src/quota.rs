@@ -39,7 +39,10 @@ impl Allowance {
 
 /// The memory that each party's sheets take.
 #[derive(Default, Clone)]
-pub(crate) struct Usage(HashMap<Party, u64>);
+pub(crate) struct Usage {
+    bytes: HashMap<Party, u64>,
+    total_bytes: u64,
+}
 
 impl Usage {
     pub fn has_room(&self, sheet: &CheckedSheet, allowance: Allowance, ledger: &Ledger) -> bool {
@@ -47,15 +50,38 @@ impl Usage {
         let admission =
             ledger.deployment(header.shard.window.deployment).and_then(|it| it.admission(header.party));
         let limit_bytes = admission.map_or(0, |it| it.quota_bytes.saturating_mul(allowance.0));
-        self.0.get(&header.party).unwrap_or(&0) + sheet.weight_bytes() <= limit_bytes
+        self.with(sheet) <= limit_bytes
+    }
+
+    /// Whether the sheet fits its party's share of the memory that a worker has for the shard.
+    ///
+    /// Quotas may add up to more than that, since few parties fill theirs. So a quarter of it is set aside in
+    /// equal parts, and of the rest no party may have more than is left free (the dynamic threshold of Choudhury
+    /// and Hahne, 1998). Under pressure the largest senders are refused first.
+    pub fn has_share(&self, sheet: &CheckedSheet, memory_bytes: u64, ledger: &Ledger) -> bool {
+        let parties = ledger.deployment(sheet.header.shard.window.deployment).map_or(0, |it| it.parties());
+        let set_aside_bytes = memory_bytes / 4 / parties.max(1) as u64;
+        let free_bytes = (memory_bytes / 4 * 3).saturating_sub(self.total_bytes);
+        self.with(sheet) <= set_aside_bytes.max(free_bytes)
+    }
+
+    /// What its party would have with this sheet.
+    fn with(&self, sheet: &CheckedSheet) -> u64 {
+        self.bytes.get(&sheet.header.party).unwrap_or(&0) + sheet.memory_bytes()
     }
 
     pub fn add(&mut self, sheet: &CheckedSheet) {
-        *self.0.entry(sheet.header.party).or_default() += sheet.weight_bytes();
+        *self.bytes.entry(sheet.header.party).or_default() += sheet.memory_bytes();
+        self.total_bytes += sheet.memory_bytes();
     }
 }
 
 impl Intake {
+    /// Gives receipts for no more sheets than fit in this much memory, whatever the quotas add up to.
+    pub fn limit_memory(&mut self, memory_bytes: u64) {
+        self.memory_bytes = memory_bytes;
+    }
+
     /// Whether enough peers are talking for the window to go on, and it does not. An outage is no stall, so it
     /// gives a cheater no more room.
     pub(crate) fn is_stalled(&self, ledger: &Ledger) -> bool {

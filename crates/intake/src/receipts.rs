@@ -93,7 +93,9 @@ impl Intake {
             Some(Refusal::Malformed)
         } else if admission.is_none_or(|admission| admission.until_round.is_some()) {
             Some(Refusal::NoMoreReceipts)
-        } else if !self.book.usage.has_room(sheet, Allowance::RECEIPTS, ledger) {
+        } else if !self.book.usage.has_room(sheet, Allowance::RECEIPTS, ledger)
+            || !self.book.usage.has_share(sheet, self.memory_bytes, ledger)
+        {
             Some(Refusal::OverQuota)
         } else {
             None

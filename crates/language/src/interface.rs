@@ -40,13 +40,16 @@ pub struct Field {
     pub shape: Shape,
 }
 
+/// What a list has if its declaration does not say.
+pub const MAX_SLOTS: u16 = 256;
+
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Input {
     pub name: String,
     pub stage: u8,
     pub givers: Vec<Giver>,
-    /// Whether a party may hold a bid in each of 256 slots, or only in slot 0.
-    pub slots: bool,
+    /// A party may hold a bid in each slot below this: from 1 to [`MAX_SLOTS`].
+    pub slots: u16,
     /// One bid. It holds no list.
     pub shape: Shape,
 }
@@ -164,7 +167,7 @@ impl Interface {
     }
 
     pub fn may_give(&self, input: &Input, party: Party, slot: u8, parameters: &[u64]) -> bool {
-        (input.slots || slot == 0)
+        u16::from(slot) < input.slots
             && input.givers.iter().any(|&giver| self.is_giver(giver, party, parameters))
     }
 
@@ -175,7 +178,7 @@ impl Interface {
             [Giver::Role(role)] => self.roles.get(usize::from(role)).is_some_and(|role| !role.family),
             _ => false,
         };
-        one_party && !input.slots
+        one_party && input.slots == 1
     }
 
     /// The one party that may give an input that [`Self::is_single`].

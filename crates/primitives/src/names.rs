@@ -82,9 +82,6 @@ pub struct Party {
 impl Party {
     pub const MAX_NUMBER: u32 = (1 << 24) - 1;
 
-    /// Of a role that no program can declare. An abort names it when no party is to blame.
-    pub const NOBODY: Self = Self { number: 0, role: u8::MAX };
-
     /// The party as a 32-bit value of a program. Words sort as parties do.
     pub fn to_word(self) -> u64 {
         u64::from(self.number) << 8 | u64::from(self.role)

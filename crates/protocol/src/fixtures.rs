@@ -7,7 +7,7 @@ use crate::{
     ledger::{Entry, Ledger},
     motion::{Bidder, Change, Motion, Program, Schedule},
     seal::{Extent, HeldSeal, Hold, Seal},
-    sheet::{Bid, Header, Sheet},
+    sheet::{Bid, Header, Sheet, memory_bytes},
 };
 use bulkhead_primitives::{
     Certificate, Committee, Digest, OperatorId, Party, SecretKey, Shard, Signed, Statement,
@@ -17,7 +17,7 @@ use bytes::Bytes;
 pub const BIDDERS: u32 = 4;
 pub const AUCTIONS: u32 = 4;
 /// Room for 20 sheets of one bid.
-pub const QUOTA_BYTES: u64 = 20 * 276;
+pub const QUOTA_BYTES: u64 = 20 * memory_bytes(1, 4);
 
 pub fn operator_key(operator: OperatorId) -> SecretKey {
     SecretKey::from_seed(&[operator.0; 32])
@@ -57,8 +57,14 @@ pub fn ledger_of(committee: Committee, shards: u16) -> Ledger {
         },
         shards,
         shape: bulkhead_sharing::Shape::SMALL,
+        max_auction_bids: Some(5 * 256),
     });
-    let bidder = |party| Bidder { party, key: bidder_key(party).public().clone(), quota_bytes: QUOTA_BYTES };
+    let bidder = |party| Bidder {
+        party,
+        key: bidder_key(party).public().clone(),
+        quota_bytes: QUOTA_BYTES,
+        slots: 256,
+    };
     let parameters = vec![vec![party(0).to_word()]; AUCTIONS as usize];
     for change in [
         Change::Deploy { program, schedule: Schedule::BY_HAND },

@@ -29,6 +29,26 @@ impl Form {
     pub fn parties<'a>(&'a self, parameters: &'a [u64]) -> impl Iterator<Item = Party> + 'a {
         self.party_words.iter().filter_map(|&word| parameters.get(word)).map(|&word| Party::from_word(word))
     }
+
+    /// The most bids that one input could have in one auction, among parties with so many slots each.
+    pub fn largest_auction(&self, parties: &[(Party, u16)]) -> u64 {
+        let mut largest = 0;
+        for input in &self.inputs {
+            let mut bids = 0;
+            for giver in &input.givers {
+                let slots = parties.iter().map(|&(party, slots)| (party, u64::from(slots.min(input.slots))));
+                bids += match *giver {
+                    Giver::Role(role) => {
+                        slots.filter(|(party, _)| party.role == role).map(|(_, slots)| slots).sum()
+                    }
+                    // One party, and for a parameter it may be any.
+                    Giver::Parameter(_) | Giver::Only(_) => slots.map(|(_, slots)| slots).max().unwrap_or(0),
+                };
+            }
+            largest = largest.max(bids);
+        }
+        largest
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

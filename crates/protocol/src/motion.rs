@@ -65,6 +65,9 @@ pub struct Program {
     /// Auction `k` is in shard `k % shards`.
     pub shards: u16,
     pub shape: Shape,
+    /// The most bids that one input may have in one auction: as many as the operators' budget for an auction
+    /// pays for. The ledger admits no party whose slots could add up to more. `None` is no budget.
+    pub max_auction_bids: Option<u64>,
 }
 
 impl Program {
@@ -77,8 +80,10 @@ impl Program {
 pub struct Bidder {
     pub party: Party,
     pub key: PublicKey,
-    /// How many bytes of sheets it may send to one shard of one window.
+    /// How much memory its sheets may take in one shard of one window.
     pub quota_bytes: u64,
+    /// It may use only the slots below this, however many an input has.
+    pub slots: u16,
 }
 
 /// Windows close one after another, a period apart.

@@ -56,6 +56,8 @@ pub struct Policy {
     pub epoch_s: u64,
     /// How long old seeds outlive their last use, so that recipients can still fetch their pad keys.
     pub old_seeds_s: u64,
+    /// The memory that a worker has for one shard of one window.
+    pub memory_mib: u64,
 }
 
 impl Default for Policy {
@@ -69,11 +71,16 @@ impl Default for Policy {
             worker_lost_ms: 10_000,
             epoch_s: 24 * 60 * 60,
             old_seeds_s: 60 * 60,
+            memory_mib: 8 << 10,
         }
     }
 }
 
 impl Policy {
+    pub fn memory_bytes(&self) -> u64 {
+        self.memory_mib.saturating_mul(1 << 20)
+    }
+
     pub fn grace(&self) -> Option<Duration> {
         self.grace.then_some(Duration::from_millis(self.grace_ms))
     }

@@ -15,6 +15,17 @@ use std::{ops::Deref, sync::Arc};
 /// The most that one sheet may weigh.
 pub const MAX_SHEET_BYTES: u64 = 1 << 20;
 
+/// What a party's sheets may take in one shard of one window, unless its admission says otherwise.
+pub const DEFAULT_QUOTA_BYTES: u64 = 640 << 20;
+
+/// The memory that a worker needs for a sheet with so many bids, whose clear and sealed parts have so many bytes.
+///
+/// The sheet itself is the least of it. Its id is in seven books and an index, it is copied into the journal and
+/// the record, and each bid becomes shares and leaves a trace in the computation. Journal 115 has the measurements.
+pub const fn memory_bytes(bids: usize, payload_bytes: usize) -> u64 {
+    (1536 + 512 * bids + 8 * payload_bytes) as u64
+}
+
 /// Everything in a sheet that is public. The pad on the sealed bytes is keyed by its digest.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Header {
@@ -90,6 +101,8 @@ pub enum Refusal {
     OverQuota,
     #[error("the party's admission has been revoked, so it gets no more receipts")]
     NoMoreReceipts,
+    #[error("the party was admitted with {0} slots, and the sheet has a bid beyond them")]
+    BeyondSlots(u16),
 }
 
 impl Refusal {
@@ -115,7 +128,12 @@ impl Sheet {
         identify(&self.header.digest(genesis), &self.sealed)
     }
 
-    /// What the sheet counts for against a quota: about the memory that it takes.
+    /// What the sheet counts for against a quota.
+    pub fn memory_bytes(&self) -> u64 {
+        memory_bytes(self.header.bids.len(), self.header.clear.len() + self.sealed.len())
+    }
+
+    /// About the size of the sheet itself, which is what counts in a frame or a queue.
     pub fn weight_bytes(&self) -> u64 {
         (256 + size_of::<Bid>() * self.header.bids.len() + self.header.clear.len() + self.sealed.len()) as u64
     }
@@ -167,6 +185,10 @@ impl Sheet {
                 .filter(|form| form.stage == window.stage && u16::from(slot) < form.slots)
                 .filter(|form| form.may_come_from(*party, parameters))
                 .ok_or(Refusal::MayNotGive { auction, input, slot })?;
+            // The check of the largest auction at admission rests on this.
+            if u16::from(slot) >= admission.slots {
+                return Err(Refusal::BeyondSlots(admission.slots));
+            }
             if !withdrawn {
                 clear_bytes += form.clear_bytes;
                 sealed_bytes += form.sealed_bytes;

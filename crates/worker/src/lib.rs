@@ -12,6 +12,7 @@
 //! | --- | --- | --- |
 //! | `mark-…` | whether this disk has seen every life of a shard | for good |
 //! | `intake-…` | one window's sheets and books | its record is stored |
+//! | `attempts-…` | how often it has come back to a window that it could not finish | its record is stored |
 //! | `record-…` | one window's public record | for good |
 //!
 //! None of that is secret. Seeds and shares live in memory only.
@@ -41,6 +42,8 @@ pub struct Config {
     pub cold: bool,
     /// How long a restarted shard waits for five peers before four will do. `None` is for ever.
     pub grace: Option<Duration>,
+    /// What it has for one shard of one window.
+    pub memory_bytes: u64,
 }
 
 impl Config {
@@ -53,6 +56,7 @@ impl Config {
             address: process.address.clone(),
             cold: operator.policy.cold,
             grace: operator.policy.grace(),
+            memory_bytes: operator.policy.memory_bytes(),
         })
     }
 }

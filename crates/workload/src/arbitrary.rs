@@ -108,7 +108,8 @@ impl Draw<'_> {
             if !self.rng.random_bool(eagerness) {
                 continue;
             }
-            let slots = if input.slots { self.rng.random_range(1..=self.plan.slots.max(1)) } else { 1 };
+            let most_slots = self.plan.slots.clamp(1, u8::try_from(input.slots).unwrap_or(u8::MAX));
+            let slots = if input.slots > 1 { self.rng.random_range(1..=most_slots) } else { 1 };
             let half_ms = (self.plan.window_ms * 3 / 8).max(1);
             let [first, second] = [0, half_ms].map(|start| start + self.rng.random_range(0..half_ms));
             let Listing { round, auction, .. } = *listing;

@@ -1,6 +1,6 @@
 use crate::{
     access::{self, Access},
-    deployment::{Compilation, QUOTA_BYTES},
+    deployment::{Compilation, slots_that_fit},
     tables,
     values::seconds,
 };
@@ -56,9 +56,12 @@ enum Action {
         /// As in carrier-3=9f86d081...
         #[arg(required = true, value_name = "PARTY=KEY")]
         bidders: Vec<String>,
-        /// How much each may send to one shard of one window
-        #[arg(long, value_name = "BYTES", default_value_t = QUOTA_BYTES)]
+        /// How much memory the sheets of each may take in one shard of one window
+        #[arg(long, value_name = "BYTES", default_value_t = bulkhead_protocol::sheet::DEFAULT_QUOTA_BYTES)]
         quota: u64,
+        /// How many slots each may use [default: 256, or fewer if the deployment's budget calls for it]
+        #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=256))]
+        slots: Option<u16>,
     },
     /// Revoke a bidder's admission
     Revoke {
@@ -153,17 +156,17 @@ impl Office {
                 let rule = compilation.compile_file(&file)?;
                 let name = name.unwrap_or_else(|| rule.interface().name.clone());
                 let program = compilation.describe(&name, &rule, access::most_workers(self.admin.cluster()));
+                ensure!(
+                    program.max_auction_bids != Some(0),
+                    "one auction may exceed the budget whatever its bids; shorten the program's ranges, or raise --auction-budget"
+                );
                 let done = format!("deployed `{name}`, program {}", program.hash);
                 self.enact(Change::Deploy { program: program.into(), schedule: self.schedule(&clock, 0)? })
                     .await?;
                 Ok(done)
             }
-            Action::Admit { deployment, bidders, quota } => {
-                let (deployment, interface) = self.find(&deployment).await?;
-                let bidder = |text: &String| read_bidder(&interface, text, quota);
-                let bidders = bidders.iter().map(bidder).collect::<Result<Vec<_>>>()?;
-                let done = format!("admitted {}", bidders.len());
-                self.enact(Change::Admit { deployment: deployment.id, bidders }).await.map(|()| done)
+            Action::Admit { deployment, bidders, quota, slots } => {
+                self.admit(&deployment, &bidders, quota, slots).await
             }
             Action::Revoke { deployment, party: name } => {
                 let (deployment, interface) = self.find(&deployment).await?;
@@ -218,6 +221,41 @@ impl Office {
                 Ok(format!("retired `{name}`"))
             }
         }
+    }
+
+    async fn admit(
+        &self,
+        name: &str,
+        bidders: &[String],
+        quota_bytes: u64,
+        slots: Option<u16>,
+    ) -> Result<String> {
+        let (deployment, interface) = self.find(name).await?;
+        let keys = bidders.iter().map(|text| read_bidder(&interface, text)).collect::<Result<Vec<_>>>()?;
+        // An administrator who comes after the others have admitted these parties must arrive at their motion.
+        let admitted = keys.first().and_then(|(party, _)| deployment.admission(*party));
+        let largest_auction =
+            |slots| deployment.largest_auction(keys.iter().map(|(party, _)| (*party, slots)));
+        let slots = slots.or(admitted.map(|admission| admission.slots));
+        let slots = slots.unwrap_or_else(|| slots_that_fit(&deployment.program, largest_auction));
+        if let Some(most) = deployment.program.max_auction_bids
+            && admitted.is_none()
+        {
+            let bids = largest_auction(slots);
+            ensure!(
+                bids <= most,
+                "with {slots} slots each, one input could have {bids} bids in an auction, and the budget pays for {most}"
+            );
+        }
+
+        let done = match slots {
+            256 => format!("admitted {}", keys.len()),
+            _ => format!("admitted {}, with {slots} slots each", keys.len()),
+        };
+        let bidders =
+            keys.into_iter().map(|(party, key)| Bidder { party, key, quota_bytes, slots }).collect();
+        self.enact(Change::Admit { deployment: deployment.id, bidders }).await?;
+        Ok(done)
     }
 
     async fn enact(&self, change: Change) -> Result<()> {
@@ -282,8 +320,8 @@ fn party(interface: &Interface, name: &str) -> Result<Party> {
         .with_context(|| format!("this program has no party `{name}`; its parties have names like {example}"))
 }
 
-fn read_bidder(interface: &Interface, text: &str, quota_bytes: u64) -> Result<Bidder> {
+fn read_bidder(interface: &Interface, text: &str) -> Result<(Party, PublicKey)> {
     let (name, key) = text.split_once('=').with_context(|| format!("`{text}` is not PARTY=KEY"))?;
     let key = key.parse::<PublicKey>().with_context(|| format!("the key of {name}"))?;
-    Ok(Bidder { party: party(interface, name)?, key, quota_bytes })
+    Ok((party(interface, name)?, key))
 }

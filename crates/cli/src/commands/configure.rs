@@ -33,10 +33,13 @@ pub struct Arguments {
     /// Precompute nothing before a close
     #[arg(long)]
     cold: bool,
+    /// The memory that a worker has for one shard of one window
+    #[arg(long, value_name = "MIB", default_value_t = Policy::default().memory_mib)]
+    memory: u64,
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let Arguments { dir, operators, workers_per_host, port, keys, admins, cold } = arguments;
+    let Arguments { dir, operators, workers_per_host, port, keys, admins, cold, memory } = arguments;
     Committee::of_size(operators.len()).context("give --operator 7 times, or 4")?;
     let fits = |given: &[PublicKey]| [0, operators.len()].contains(&given.len());
     ensure!(fits(&keys) && fits(&admins), "give --key and --admin once for each operator, or not at all");
@@ -73,6 +76,6 @@ pub fn run(arguments: Arguments) -> Result<()> {
             host.starts_with('[') || host == "localhost" || host.parse::<std::net::IpAddr>().is_ok();
         (!is_address).then(|| format!("0.0.0.0:{port}"))
     };
-    layout.write(&sites, Policy { cold, ..Policy::default() }, listen)?;
+    layout.write(&sites, Policy { cold, memory_mib: memory, ..Policy::default() }, listen)?;
     crate::print_line(commands.join("\n"))
 }

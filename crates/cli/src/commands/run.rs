@@ -20,6 +20,9 @@ use std::{
 ///
 /// Starts the operators on this machine, deploys the program, sends every bid from its party's own client,
 /// and stops the operators. DIR gets results.jsonl, agreed/, history.jsonl, record/ and report.json.
+/// A workload is played whole, however much memory that takes.
+const UNLIMITED_MIB: u64 = 1 << 30;
+
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
     /// The program
@@ -79,7 +82,7 @@ impl Options {
         let mut name = rule.interface().name.clone();
         let (venue, workers) = match &self.cluster {
             None => {
-                let policy = Policy { cold: self.cold, ..Policy::default() };
+                let policy = Policy { cold: self.cold, memory_mib: UNLIMITED_MIB, ..Policy::default() };
                 (Venue::Local { workers: self.workers, policy, launcher }, self.workers.into())
             }
             Some(file) => {

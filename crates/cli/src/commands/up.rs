@@ -1,6 +1,6 @@
 use crate::{
     access::ADMIN_KEY,
-    deployment::{Compilation, QUOTA_BYTES, Rule},
+    deployment::{Compilation, Rule, first_bidders},
     files, home, print_line,
     supervisor::keep_running,
     tables,
@@ -13,7 +13,7 @@ use bulkhead_host::{Host, Runtime, Threads};
 use bulkhead_primitives::{Committee, DeploymentId, Party};
 use bulkhead_protocol::{
     admin::{Phase, Status},
-    motion::{Bidder, Change, Schedule},
+    motion::{Change, Schedule},
     operator::Policy,
 };
 use bulkhead_workload::Listing;
@@ -126,9 +126,10 @@ impl Arguments {
         let (interface, name) = (rule.interface(), &rule.interface().name);
         let (wanted, size) = (interface.committee.size(), admin.committee().size());
         ensure!(wanted == size, "the program is for {wanted} operators, and this cluster has {size}");
-        let program =
-            self.compilation.describe(name, rule, crate::access::most_workers(admin.cluster())).into();
-        let deployed = admin.change(Change::Deploy { program, schedule: Schedule::BY_HAND }).await;
+        let program = self.compilation.describe(name, rule, crate::access::most_workers(admin.cluster()));
+        let deployed = admin
+            .change(Change::Deploy { program: program.clone().into(), schedule: Schedule::BY_HAND })
+            .await;
         deployed.context("cannot deploy; a program that has changed needs a new name or a new folder")?;
         let deployment = admin.deployment(name).await;
 
@@ -137,9 +138,10 @@ impl Arguments {
             for number in 0..if declared.family { self.members.into() } else { 1 } {
                 let party = Party { number, role };
                 let key = home::create(&home::within(&self.dir, interface, party), admin.cluster(), name)?;
-                bidders.push(Bidder { party, key, quota_bytes: QUOTA_BYTES });
+                bidders.push((party, key));
             }
         }
+        let bidders = first_bidders(&program, bidders);
         let admitted = admin.change(Change::Admit { deployment, bidders }).await;
         admitted.context("cannot admit the bidders; was --members another number the first time?")?;
         if let Some(period) = self.period {

@@ -50,7 +50,7 @@ pub struct Setup {
 impl Default for Setup {
     fn default() -> Self {
         let auctions = vec![vec![SHIPPER.to_word(), 100]; AUCTIONS];
-        Self { source: LANE, auctions, quota_bytes: 1 << 20, policy: Policy::default() }
+        Self { source: LANE, auctions, quota_bytes: 16 << 20, policy: Policy::default() }
     }
 }
 
@@ -103,7 +103,8 @@ impl Exchange {
 
         let engine = Engine::new(bulkhead_compiler::compile(source, Default::default()).unwrap().into());
         let program = bulkhead_deployment::describe("lane", source, &engine, 1, Shape::SMALL).into();
-        let bidder = |party| Bidder { party, key: party_key(party).public().clone(), quota_bytes };
+        let bidder =
+            |party| Bidder { party, key: party_key(party).public().clone(), quota_bytes, slots: 256 };
         admin.change(Change::Deploy { program, schedule: Schedule::BY_HAND }).await.unwrap();
         admin
             .change(Change::Admit { deployment: 0, bidders: [CARRIER, SHIPPER].map(bidder).into() })
@@ -165,7 +166,14 @@ fn boot(world: &World, cluster: &Cluster, operator: OperatorId, policy: Policy) 
     let key = operator_key(operator);
     for address in gateways.clone() {
         let (host, listen, control) = (world.machine(&address).boot(), address.clone(), control.clone());
-        let config = bulkhead_worker::Config { control, listen, address, cold: false, grace: policy.grace() };
+        let config = bulkhead_worker::Config {
+            control,
+            listen,
+            address,
+            cold: false,
+            grace: policy.grace(),
+            memory_bytes: policy.memory_bytes(),
+        };
         host.spawn(bulkhead_worker::run(host.clone(), config, key.clone())).detach();
     }
     let host = world.machine(&control).boot();

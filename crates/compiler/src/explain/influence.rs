@@ -245,7 +245,7 @@ impl<'a> Influence<'a> {
         } else {
             self.shape(results, presence);
         }
-        if declared.slots {
+        if declared.slots > 1 {
             for &var in &results[1..] {
                 self.add(Node::Value(var), Node::Cause(Cause::Slot { input }));
             }

@@ -100,7 +100,7 @@ pub fn sentences(interface: &Interface, sways: &[Sway]) -> Vec<String> {
 
 fn means(interface: &Interface, sway: &Sway) -> String {
     let input = sway.input.as_deref().unwrap_or_default();
-    let has_slots = interface.inputs.iter().any(|declared| declared.name == input && declared.slots);
+    let has_slots = interface.inputs.iter().any(|declared| declared.name == input && declared.slots > 1);
     let quoted = |field: &String| match (sway.through, field.as_str()) {
         (Means::Listing, "auction") => "the auction's number".to_owned(),
         _ => format!("`{field}`"),

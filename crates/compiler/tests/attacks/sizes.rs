@@ -22,40 +22,71 @@ fn flooded<'a>(engine: &'a Engine, offers: &[u32]) -> Play<'a> {
 }
 
 #[test]
-fn a_flooded_auction_aborts_alone_and_keeps_its_state() {
+fn a_flooded_auction_gets_its_result_and_keeps_its_state() {
     let engine = accepted(
         &format!("state per miles; state runs: u8 = 0; runs += 1; output runs to all; {PAIRS}"),
         false,
     )
     .1;
-    let mut play = flooded(&engine, &[3, 20_000, 4]);
+    let mut play = flooded(&engine, &[3, 4_100]);
     assert_eq!(
         play.clear(),
-        [json!({"runs": 1, "pairs": 3}), json!("nobody-0"), json!({"runs": 1, "pairs": 6})]
+        [json!({"runs": 1, "pairs": 3}), json!({"runs": 1, "pairs": 4_100 * 4_099 / 2})]
     );
-    assert_eq!(play.clear()[..2], [json!({"runs": 2, "pairs": 0}), json!({"runs": 1, "pairs": 0})]);
+    assert_eq!(play.clear(), [json!({"runs": 2, "pairs": 0}), json!({"runs": 2, "pairs": 0})]);
 }
 
 #[test]
-fn a_random_value_is_drawn_again_only_if_nothing_was_released_since() {
-    let draw =
-        "let coin = declassify random(u8) to {read: all}; output steps to all = (0..coin).count() & 0;";
-    let [late, early] = [format!("{PAIRS} {draw}"), format!("{draw} {PAIRS}")]
-        .map(|body| flooded(&accepted(&body, false).1, &[3, 20_000]).clear());
-    assert_eq!(late, [json!({"pairs": 3, "steps": 0}), json!("nobody-0")]);
-    assert_eq!(early, [json!("nobody-0"), json!("nobody-0")]);
-}
-
-#[test]
-fn loops_that_a_bid_makes_endless_abort() {
-    let body = "let n = min(declassify reserve.or(0) to {read: all}, 4096);
+fn a_loop_that_a_bid_makes_long_runs_to_its_end() {
+    let body = "let n = min(declassify reserve.or(0) to {read: all}, 1025);
         let mut steps: u32 = 0;
         for _ in 0..n { for _ in 0..n { steps += 1; } }
         output steps to all;";
     let engine = accepted(body, false).1;
     let play = Play::new(&engine).auction().bid(RESERVE, SHIPPER, json!(3));
     let mut play = play.auction().bid(RESERVE, SHIPPER, json!(u32::MAX));
-    assert_eq!(play.clear(), [json!({"steps": 9}), json!("nobody-0")]);
+    assert_eq!(play.clear(), [json!({"steps": 9}), json!({"steps": 1025 * 1025})]);
+}
+
+#[test]
+fn the_footprint_bounds_rows_and_turns_whatever_the_bids_say() {
+    let footprint = |body: &str| accepted(body, false).1.footprint(10_000);
+    assert_eq!(footprint(PAIRS).rows, 10_000 * 10_000);
+
+    // Groups share the rows between them, and joining two lists only doubles them.
+    let totals = "output total to each = declassify offers.by_sender(|_, own| own.sum_by(|it| it.price)) to {read: each};";
+    assert!((10_000..=20_000).contains(&footprint(totals).rows));
+    assert_eq!(footprint("output n to all = offers.concat(offers).map(|it| it.slot);").rows, 20_000);
+
+    let loops = "let n = min(declassify reserve.or(0) to {read: all}, 100);
+        let mut steps: u32 = 0;
+        for _ in 0..n { for _ in 0..n { steps += 1; } }
+        output steps to all;";
+    assert_eq!(footprint(loops).turns, 100 + 100 * 100);
+
+    let growing = |step: &str| {
+        footprint(&format!(
+            "let mut slots = offers.map(|it| it.slot);
+            for _ in offers {{ slots = slots.concat({step}); }}
+            output slots to all;"
+        ))
+    };
+    assert_eq!(growing("offers.map(|it| it.slot)").rows / 10_000 / 10_000, 1);
+    assert_eq!(growing("slots").rows, u64::MAX);
+}
+
+#[test]
+fn a_list_may_have_fewer_slots() {
+    let engine = accepted("input few: [u8] slots 3 from Carrier {read: sender, trust: sender};", false).1;
+    let interface = engine.interface();
+    let may_give = |slot| interface.may_give(&interface.inputs[2], CARRIER, slot, &[]);
+    assert_eq!([0, 2, 3, 255].map(may_give), [true, true, false, false]);
+
+    for wrong in ["[u8] slots 0 from Carrier", "[u8] slots 257 from Carrier", "u8? slots 2 from shipper"] {
+        let text = crate::program(&format!("input few: {wrong} {{read: all, trust: nobody}};"));
+        let errors = bulkhead_language::lower(&text).expect_err(wrong);
+        assert!(crate::rendered(&errors, &text).contains(" slot"), "{wrong}");
+    }
 }
 
 #[test]

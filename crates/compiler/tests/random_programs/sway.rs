@@ -90,7 +90,7 @@ impl Round {
         let input = rng.random_range(..program.interface.inputs.len());
         let declared = &program.interface.inputs[input];
         let party = anyone(program, rng);
-        let slot = if declared.slots { rng.random_range(..SLOTS) } else { 0 };
+        let slot = if declared.slots > 1 { rng.random_range(..SLOTS) } else { 0 };
         if !program.interface.may_give(declared, party, slot, &self.parameters) {
             return None;
         }

@@ -7,10 +7,7 @@
 //! 4. Private outputs ([`outputs`]) and the secrets to be kept ([`carry`]) are masked by their pads while
 //!    still in shares, and all opened in one exchange.
 //!
-//! Bidders decide how long a program's lists are, so they can make a batch too large to run. Then each half of
-//! it is tried alone, and so on, and an auction that is too large by itself aborts, naming [`Party::NOBODY`].
-//! A second try opens only what the first did. That would not hold of random values, so a batch that has drawn
-//! one and then opened anything is not tried twice, and aborts whole.
+//! No batch is refused for its size. Whoever forms one keeps it within memory, by [`Engine::footprint`].
 
 mod carry;
 mod inputs;
@@ -50,40 +47,18 @@ impl Engine {
             return Err(Error::Malformed("window"));
         }
         let inherit = |auction| Inheritance::receive(compiled, stage, auction, joint);
-        let mut inheritances: Vec<_> = batch.auctions.iter().map(inherit).collect::<Result<_, _>>()?;
-        let (mut endings, mut untried) = (Vec::new(), Vec::new());
-        untried.push(0..batch.auctions.len());
-        while let Some(part) = untried.pop() {
-            match self.clear_part(batch, part.clone(), &inheritances, joint).await {
-                Err(Error::TooLarge) if part.len() > 1 => {
-                    let middle = part.start.midpoint(part.end);
-                    untried.extend([middle..part.end, part.start..middle]);
-                }
-                Err(Error::TooLarge | Error::TooLargeToRetry) => {
-                    for inheritance in &mut inheritances[part.clone()] {
-                        inheritance.guilty.get_or_insert(Party::NOBODY);
-                    }
-                    endings.extend(self.clear_part(batch, part, &inheritances, joint).await?);
-                }
-                cleared => endings.extend(cleared?),
-            }
-        }
-        Ok(endings)
+        let inheritances: Vec<_> = batch.auctions.iter().map(inherit).collect::<Result<_, _>>()?;
+        self.clear_inherited(batch, &inheritances, joint).await
     }
 
-    /// The endings of the auctions at some places in a batch. No pad is used unless it succeeds.
-    async fn clear_part(
+    async fn clear_inherited(
         &self,
         batch: &Batch,
-        part: Range<usize>,
         inheritances: &[Inheritance],
         joint: &mut impl Joint,
     ) -> Result<Vec<Cleared>, Error> {
         let (compiled, stage) = (&*self.compiled, usize::from(batch.window.stage));
-        let runs = |(place, inheritance): (usize, &Inheritance)| {
-            part.contains(&place) && inheritance.guilty.is_none()
-        };
-        let running = Route::keeping(inheritances.iter().enumerate().map(runs));
+        let running = Route::keeping(inheritances.iter().map(|inheritance| inheritance.guilty.is_none()));
         let mut publics = vec![Vec::new(); running.lanes()];
         let effects = self.run_stage(batch, &running, inheritances, &mut publics, joint).await?;
 
@@ -104,8 +79,7 @@ impl Engine {
             draft.carry = bequest.write(inheritance, lane, guilty, auction.number.into(), &mut masked, joint);
             draft
         };
-        let drafts: Vec<_> =
-            batch.auctions[part.clone()].iter().zip(&inheritances[part]).map(draft).collect();
+        let drafts: Vec<_> = batch.auctions.iter().zip(inheritances).map(draft).collect();
         let opened = bytes::open(&masked, joint).await;
         Ok(drafts.into_iter().map(|draft| draft.complete(&opened)).collect())
     }

@@ -7,9 +7,6 @@ use bulkhead_language::ir::Var;
 use bulkhead_sharing::Joint;
 use std::sync::Arc;
 
-/// In one stage of one batch, those of inner loops included.
-const MAX_TURNS: u32 = 1 << 20;
-
 impl<J: Joint> Machine<'_, J> {
     /// All lanes take each turn together. One whose list has run out retires, and costs nothing more.
     pub(super) async fn repeat(
@@ -26,10 +23,6 @@ impl<J: Joint> Machine<'_, J> {
         let length = |lane: &u32| segments.run(*lane as usize).len() as u32;
 
         while let Some(shortest) = active.indices().iter().map(length).min() {
-            self.turns = self.turns.saturating_add(shortest - turn);
-            if self.turns > MAX_TURNS {
-                return Err(Error::TooLarge);
-            }
             let owners = active.clone();
             let inner = frame.inner(active.lanes(), move || owners);
             for turn in turn..shortest {

@@ -80,16 +80,11 @@ pub async fn run(
         joint,
         bindings,
         unopened: Vec::new(),
-        turns: 0,
-        drawn: false,
-        opened_since_drawing: false,
         given,
         effects,
     };
-    match machine.run_plan(&plan, inherited, bequeathed, &frame, arguments).await {
-        Err(Error::TooLarge) if machine.opened_since_drawing => Err(Error::TooLargeToRetry),
-        carried => Ok(Effects { carried: carried?, ..machine.effects }),
-    }
+    let carried = machine.run_plan(&plan, inherited, bequeathed, &frame, arguments).await?;
+    Ok(Effects { carried, ..machine.effects })
 }
 
 /// The variables that a stage gets from earlier ones.
@@ -107,10 +102,6 @@ struct Machine<'a, J> {
     unopened: Vec<Var>,
     /// The rows of the longest input, in all auctions together.
     bids: usize,
-    /// Of all loops so far.
-    turns: u32,
-    drawn: bool,
-    opened_since_drawing: bool,
     given: Given<'a>,
     effects: Effects,
 }
@@ -218,7 +209,6 @@ impl<J: Joint> Machine<'_, J> {
             }),
             Op::Recall(state) => self.given.state[*state].clone(),
             Op::Random => {
-                self.drawn = true;
                 let wires = self.circuit.random(frame.lanes, ty.scalar.bits() as usize, self.joint);
                 Column::from_wires(ty.scalar, frame.lanes, wires)
             }
@@ -280,7 +270,6 @@ impl<J: Joint> Machine<'_, J> {
         if !self.unopened.iter().any(|var| wanted.contains(var)) {
             return;
         }
-        self.opened_since_drawing = self.drawn;
         let vars = std::mem::take(&mut self.unopened);
         let secrets = vars.iter().flat_map(|var| &self.bindings[var.index()]);
         let wires: Number = secrets.flat_map(|binding| binding.data.column.wires(self.circuit)).collect();

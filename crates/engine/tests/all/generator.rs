@@ -116,7 +116,13 @@ impl Generator {
         let inputs = &mut self.compiled.program.interface.inputs;
         let (input, giver) = (inputs.len(), if slots { Giver::Role(0) } else { Giver::Parameter(0) });
         let shape = Shape::Tuple(scalars.iter().copied().map(Shape::Scalar).collect());
-        inputs.push(Input { name: format!("input_{input}"), stage, givers: vec![giver], slots, shape });
+        inputs.push(Input {
+            name: format!("input_{input}"),
+            stage,
+            givers: vec![giver],
+            slots: if slots { 256 } else { 1 },
+            shape,
+        });
 
         let heading = [Scalar::Party, if slots { Scalar::SLOT } else { Scalar::Bool }];
         let columns = heading.into_iter().chain(scalars).zip([Mechanism::Signed; 2].iter().chain(mechanisms));

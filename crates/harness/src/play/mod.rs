@@ -113,7 +113,7 @@ pub async fn play(play: Play, script: Arc<dyn Script>, mut keep: impl FnMut(Play
         script.parties().into_iter().map(|it| (it, SecretKey::generate(&mut random))).collect();
     anyhow::ensure!(!keys.is_empty(), "the workload has no parties");
 
-    let deployment = play.step("deploying the program", play.deploy()).await?;
+    let deployment = play.step("deploying the program", play.deploy(&*script)).await?;
     play.step("admitting the bidders", play.admit(deployment, &keys)).await?;
     let connecting = Crowd::connect(play.clone(), script.clone(), deployment, keys);
     let crowd = Arc::new(play.step("connecting the bidders", connecting).await?);

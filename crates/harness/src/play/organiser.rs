@@ -3,6 +3,7 @@
 use super::{Company, Happening, Play, Script};
 use anyhow::{Context, Result};
 use bulkhead_client::Client;
+use bulkhead_language::interface::MAX_SLOTS;
 use bulkhead_primitives::{DeploymentId, Party, SecretKey};
 use bulkhead_protocol::{
     admin::{Status, WorkerStatus},
@@ -12,8 +13,8 @@ use bulkhead_workload::Listing;
 use futures::{StreamExt, TryStreamExt, stream};
 use std::{sync::Arc, time::Duration};
 
-/// No workload that fits in memory comes near it.
-const QUOTA_BYTES: u64 = 1 << 30;
+/// The player speaks for every bidder, so each gets whatever its workload needs.
+const QUOTA_BYTES: u64 = 1 << 40;
 const BIDDERS_IN_A_MOTION: usize = 10_000;
 const ROUNDS_LISTED_AT_ONCE: usize = 8;
 /// From setting the clock to the first window's opening, besides the time that a motion takes.
@@ -24,8 +25,14 @@ const LEAD_IN_COMPANY: Duration = Duration::from_secs(10);
 const SERVING_PATIENCE: [Duration; 2] = [Duration::from_secs(20), Duration::from_millis(200)];
 
 impl Play {
-    pub(super) async fn deploy(&self) -> Result<DeploymentId> {
-        let program = Box::new(self.program.clone());
+    pub(super) async fn deploy(&self, script: &dyn Script) -> Result<DeploymentId> {
+        let mut program = Box::new(self.program.clone());
+        // A budget guards against bidders that fill all their slots. These send the workload and nothing more.
+        let parties: Vec<_> = script.parties().into_iter().map(|party| (party, MAX_SLOTS)).collect();
+        let largest_auction = program.form.largest_auction(&parties);
+        if script.company().is_some() || program.max_auction_bids < Some(largest_auction) {
+            program.max_auction_bids = None;
+        }
         self.admin.change(Change::Deploy { program, schedule: Schedule::BY_HAND }).await?;
         Ok(self.admin.deployment(&self.program.name).await)
     }
@@ -35,6 +42,7 @@ impl Play {
             party: *party,
             key: key.public().clone(),
             quota_bytes: QUOTA_BYTES,
+            slots: MAX_SLOTS,
         };
         for some in keys.chunks(BIDDERS_IN_A_MOTION) {
             self.admin

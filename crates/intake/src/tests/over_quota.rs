@@ -60,3 +60,21 @@ fn one_cheater_cannot_swell_the_books_of_those_who_recover() {
     assert!(agreed.contains(&bench.id(&sheet)));
     assert!(agreed.len() as u64 <= FULL_BOOK);
 }
+
+#[test]
+fn quotas_that_add_up_to_more_than_the_memory_leave_room_for_a_small_party() {
+    let mut bench = Bench::new(0);
+    let memory_bytes = 32 * bench.sheet(0, 0).memory_bytes();
+    bench.nodes[0].intake.limit_memory(memory_bytes);
+    for party in 0..3 {
+        for version in 0..20 {
+            bench.submit(&bench.sheet(party, version), [0]);
+        }
+    }
+    let small = bench.sheet(3, 0);
+    bench.submit(&small, [0]);
+
+    let held = bench.nodes[0].intake.sheets();
+    assert!(held.iter().any(|sheet| sheet.id() == bench.id(&small)));
+    assert!(held.iter().map(|sheet| sheet.memory_bytes()).sum::<u64>() <= memory_bytes);
+}

@@ -148,7 +148,8 @@ impl Cluster {
         let (control, listen) = (address(operator, None), address(operator, worker));
         if worker.is_some() {
             let (address, cold, grace) = (listen.clone(), policy.cold, policy.grace());
-            let config = bulkhead_worker::Config { control, listen, address, cold, grace };
+            let memory_bytes = policy.memory_bytes();
+            let config = bulkhead_worker::Config { control, listen, address, cold, grace, memory_bytes };
             return Box::pin(async { match bulkhead_worker::run(host, config, key).await? {} });
         }
         let (admin, workers) =

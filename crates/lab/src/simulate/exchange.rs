@@ -95,7 +95,8 @@ impl Exchange {
         let bidder = |(party, key): (&Party, &SecretKey)| Bidder {
             party: *party,
             key: key.public().clone(),
-            quota_bytes: 1 << 20,
+            quota_bytes: 8 << 20,
+            slots: 256,
         };
         let admission = Change::Admit { deployment, bidders: self.keys.iter().map(bidder).collect() };
         let listings = (0..self.workload.rounds).map(|round| {

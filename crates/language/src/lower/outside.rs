@@ -251,16 +251,28 @@ impl<'a> Lowerer<'a> {
         names.iter().map(giver).collect()
     }
 
+    /// How many bids one party may hold for a list.
+    fn slots(&mut self, written: Option<&syntax::Spanned<u64>>) -> Lowered<u16> {
+        let Some(written) = written else { return Ok(interface::MAX_SLOTS) };
+        match u16::try_from(written.node) {
+            Ok(slots @ 1..=interface::MAX_SLOTS) => Ok(slots),
+            _ => self.step(written.span, |this| this.fail("an input has 1 to 256 slots")),
+        }
+    }
+
     fn input(
         &mut self,
-        syntax::Input { name, ty, once, givers, label }: &'a syntax::Input,
+        syntax::Input { name, ty, once, slots, givers, label }: &'a syntax::Input,
     ) -> Lowered<Term<'a>> {
         let taken = self.interface.inputs.iter().map(|input| input.name.clone());
         self.fresh("input", name, taken.chain(["auctions".into()]).collect())?;
         let (givers, stage, written) = (self.givers(givers)?, self.current_stage(), self.resolve(ty)?);
         let (bid, slots) = match &written {
-            Type::List(bid) => (bid, !once),
-            Type::Optional(bid) => (bid, false),
+            Type::List(bid) => (bid, if *once { 1 } else { self.slots(slots.as_ref())? }),
+            Type::Optional(_) if let Some(slots) = slots => {
+                return self.step(slots.span, |this| this.fail("an optional has only one slot"));
+            }
+            Type::Optional(bid) => (bid, 1),
             _ => {
                 let help =
                     format!("write `{written}?` for one bid from one party, or `[{written}]` for many");

@@ -140,8 +140,9 @@ impl Parser<'_> {
 
     fn input(&mut self) -> Parsed<Input> {
         let ((name, ty), once) = (self.typed_name()?, self.eat("once"));
+        let slots = if !once && self.eat("slots") { Some(self.node(Self::number)?) } else { None };
         self.expect("from")?;
-        Ok(Input { name, ty, once, givers: self.separated("|", Self::name)?, label: self.label()? })
+        Ok(Input { name, ty, once, slots, givers: self.separated("|", Self::name)?, label: self.label()? })
     }
 
     fn output(&mut self) -> Parsed<Output> {

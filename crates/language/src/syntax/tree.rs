@@ -94,6 +94,8 @@ pub struct Input {
     pub name: Name,
     pub ty: Type,
     pub once: bool,
+    /// As in `slots 8`.
+    pub slots: Option<Spanned<u64>>,
     pub givers: Vec<Name>,
     pub label: Label,
 }

@@ -41,6 +41,7 @@ pub struct Deployment {
 pub struct Admission {
     pub key: PublicKey,
     pub quota_bytes: u64,
+    pub slots: u16,
     /// Set once the party is revoked: the first round in which its sheets are invalid.
     pub until_round: Option<u64>,
 }
@@ -168,14 +169,33 @@ impl Deployment {
                 "a key belongs to another party",
             )?;
         }
-        Ok(())
+        let largest_auction = self.largest_auction(bidders.iter().map(|bidder| (bidder.party, bidder.slots)));
+        require(
+            self.program.max_auction_bids.is_none_or(|most| largest_auction <= most),
+            "with these parties' slots, one auction could exceed the deployment's budget",
+        )
+    }
+
+    /// The most bids that one input could have in one auction, if these parties were admitted with these slots.
+    pub fn largest_auction(&self, newcomers: impl Iterator<Item = (Party, u16)>) -> u64 {
+        let may_bid =
+            |admission: &Admission| admission.until_round.is_none_or(|end| end > self.first_open.round);
+        let admitted = self.admissions.iter().filter(|(_, admission)| may_bid(admission));
+        let parties: Vec<_> =
+            admitted.map(|(party, admission)| (*party, admission.slots)).chain(newcomers).collect();
+        self.program.form.largest_auction(&parties)
+    }
+
+    /// How many parties have ever been admitted.
+    pub fn parties(&self) -> usize {
+        self.admissions.len()
     }
 
     pub(super) fn admit(&mut self, bidders: &[Bidder]) {
-        for Bidder { party, key, quota_bytes } in bidders.iter().cloned() {
+        for Bidder { party, key, quota_bytes, slots } in bidders.iter().cloned() {
             Arc::make_mut(&mut self.parties).insert(key.to_bytes(), party);
             Arc::make_mut(&mut self.admissions)
-                .insert(party, Admission { key, quota_bytes, until_round: None });
+                .insert(party, Admission { key, quota_bytes, slots, until_round: None });
         }
     }
 

@@ -207,3 +207,27 @@ fn later_windows_close_their_least_time_apart_until_the_schedule_has_caught_up()
     }
     assert_eq!(*ledger.deployments()[0].moves(), Moves::default());
 }
+
+#[test]
+fn no_party_is_admitted_whose_slots_could_take_an_auction_beyond_the_budget() {
+    use crate::{fixtures, motion::Bidder, sheet::Refusal};
+
+    // Four parties have 256 slots each, and the budget pays for one more of those.
+    let mut ledger = fixtures::ledger(1);
+    let mut admit = |number, slots| {
+        let party = fixtures::party(number);
+        let bidder =
+            Bidder { party, key: fixtures::bidder_key(party).public().clone(), quota_bytes: 0, slots };
+        ledger
+            .apply(&fixtures::motion(&ledger, Change::Admit { deployment: 0, bidders: vec![bidder] }))
+            .is_ok()
+    };
+    assert_eq!([admit(4, 250), admit(5, 7), admit(5, 6), admit(6, 1)], [true, false, true, false]);
+
+    let refusal = |slot| {
+        let mut header = fixtures::header(Window::first(0).shard(0), fixtures::party(5), 1);
+        header.bids[0].slot = slot;
+        fixtures::sheet(&ledger, header).inspect(&ledger).err()
+    };
+    assert_eq!([5, 6].map(refusal), [None, Some(Refusal::BeyondSlots(6))]);
+}

@@ -7,7 +7,7 @@ use super::{
     desk::Handover,
     lasting, pool,
     results::{Audience, Results},
-    table::{Lot, Table},
+    table::{BATCH_BYTES, Lot, Table},
     window::Live,
 };
 use crate::worker::Worker;
@@ -15,7 +15,7 @@ use bulkhead_engine::{Auction, Dormant, Engine};
 use bulkhead_host::{Mesh, Task};
 use bulkhead_intake::AgreedSet;
 use bulkhead_joint::{Computation, Sink, Stream};
-use bulkhead_primitives::{Digest, OperatorId, Outcome, Party, Window, codec};
+use bulkhead_primitives::{Digest, OperatorId, Outcome, Party, Shard, Window, codec};
 use bulkhead_protocol::{
     ledger::Stand,
     record::Carry,
@@ -25,7 +25,7 @@ use bulkhead_protocol::{
 use bulkhead_sharing::{Evidence, PadBook};
 use bytes::Bytes;
 use parking_lot::Mutex;
-use std::{future::pending, sync::Arc, time::Duration};
+use std::{collections::VecDeque, future::pending, sync::Arc, time::Duration};
 use tokio::sync::mpsc;
 
 /// From this long before the close, the table is kept in order all the time.
@@ -54,7 +54,9 @@ impl Sink for Outlet {
 }
 
 /// Never returns if the shard cannot be computed here, so that its results are adopted if others can.
-pub async fn clear(live: &Live, from_desk: mpsc::UnboundedReceiver<Handover>) -> Computed {
+///
+/// With less memory it prepares less and runs fewer batches at once. It sends the same bytes all the same.
+pub async fn clear(live: &Live, from_desk: mpsc::UnboundedReceiver<Handover>, memory_bytes: u64) -> Computed {
     let (post, worker) = (&live.post, &live.post.worker);
     let seeds = worker.view.find(|view| view.seeds_of(live.window)).await;
     let pads = Arc::new(PadBook::new(seeds.clone(), post.deployment));
@@ -72,15 +74,18 @@ pub async fn clear(live: &Live, from_desk: mpsc::UnboundedReceiver<Handover>) ->
     });
 
     let bids = Arc::new(Mutex::new(Vec::new()));
-    let table = Table::new(&post.program.form.inputs, post.program.shards, pads.clone());
+    let table = Table::new(&post.program.form.inputs, post.program.shards, pads.clone(), memory_bytes / 16);
     let filling = worker.host.spawn_heavy(fill_table(live.clone(), table, from_desk, bids.clone()));
     let support = async {
-        futures::join!(shun_the_named(worker, computation), pool::fill(live, computation, &bids));
+        futures::join!(
+            shun_the_named(worker, computation),
+            pool::fill(live, computation, &bids, memory_bytes)
+        );
         pending().await
     };
     let main = async {
         let (table, agreed) = filling.await;
-        evaluate(live, computation, table, Arc::new(agreed), pads).await
+        evaluate(live, computation, table, Arc::new(agreed), pads, memory_bytes).await
     };
     tokio::select! {
         biased;
@@ -132,6 +137,7 @@ async fn evaluate(
     table: Table,
     agreed: Arc<AgreedSet>,
     pads: Arc<PadBook>,
+    memory_bytes: u64,
 ) -> Computed {
     let (post, worker, shard) = (&live.post, &live.post.worker, agreed.shard);
     let Some(mut auctions) = listed(post, live.window) else { return pending().await };
@@ -146,19 +152,26 @@ async fn evaluate(
     let inputs = Digest::of("inputs", &(post.program.hash, agreed_set));
     let Some(streams) = computation.evaluate(inputs, pads, carry_pads) else { return pending().await };
 
-    let lots = table.deal(auctions, agreed.sheets.iter().map(|(place, _)| *place), streams.len());
+    let places = agreed.sheets.iter().map(|(place, _)| *place);
+    let lots = table.deal(auctions, places, streams.len(), |bids| post.engine.bytes_a_bid(bids));
+    if lacks_memory(post, shard, &lots) {
+        return pending().await;
+    }
     let last = streams.len() - 1;
     let start = |(place, (stream, lots))| {
         let dormant = dormant.take_if(|_| place == last).unwrap_or_default();
         worker.host.spawn_heavy(run_stream(post.engine.clone(), live.window, stream, lots, dormant))
     };
-    let tasks: Vec<_> = streams.into_iter().zip(lots).enumerate().map(start).collect();
+    // Streams start in order everywhere. So operators that run fewer at once still meet in the first that is left.
+    let at_once = (memory_bytes / 4 / BATCH_BYTES).max(1) as usize;
+    let mut unstarted = streams.into_iter().zip(lots).enumerate().map(start);
+    let mut tasks: VecDeque<_> = unstarted.by_ref().take(at_once).collect();
     let (set, shards) = (agreed.clone(), post.program.shards);
     let bidders = worker
         .host
         .compute(move || Audience::of_bidders(set.sheets.iter().map(|(_, sheet)| &**sheet), shards));
     let mut whole = Part::default();
-    for task in tasks {
+    while let Some(task) = tasks.pop_front() {
         match task.await {
             Ok(part) => whole.append(part),
             Err(error) => {
@@ -166,6 +179,7 @@ async fn evaluate(
                 return pending().await;
             }
         }
+        tasks.extend(unstarted.next());
     }
 
     let Part { results, leaves, carry, bids, and_gates } = whole;
@@ -178,6 +192,24 @@ async fn evaluate(
     counters.bids_cleared += bids;
     counters.and_gates += and_gates;
     Computed { agreed, results, cleared, bidders }
+}
+
+/// Whether one auction alone may need more than the worker has. Trying it would put the other shards at risk.
+fn lacks_memory(post: &Post, shard: Shard, lots: &[Vec<Lot>]) -> bool {
+    // The bound can be loose, so it is held against the worker only if it was held against the bidders.
+    let Some(most_bids) = post.program.max_auction_bids else { return false };
+    let bids = lots.iter().flatten().map(|lot| lot.most_lines).max().unwrap_or(0).min(most_bids);
+    let memory_bytes = post.worker.config.memory_bytes;
+    if bids.saturating_mul(2).saturating_mul(post.engine.bytes_a_bid(bids)) < memory_bytes {
+        return false;
+    }
+    let needed_bytes = post.engine.footprint(bids).memory_bytes;
+    if needed_bytes <= memory_bytes {
+        return false;
+    }
+    let needed_mib = needed_bytes.div_ceil(1 << 20);
+    tracing::error!(path = "lacks-memory", %shard, needed_mib, "a window waits until `memory_mib` is raised");
+    true
 }
 
 /// The shard's auctions; `None` if we are so late that the ledger has forgotten them.

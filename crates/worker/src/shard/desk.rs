@@ -132,9 +132,11 @@ impl Clerk {
         let (host, view) = (live.post.worker.host.clone(), live.post.worker.view());
         let (journal, known) = (super::archive::intake_journal(seat.shard), view.clone());
         let intake = host.compute(move || Intake::open(seat, start, &records, &known.ledger)).await;
+        let mut intake = intake.map_err(|error| DiskError { journal, reason: error.to_string() })?;
+        intake.limit_memory(live.post.worker.config.memory_bytes);
         Ok(Self {
             live,
-            intake: intake.map_err(|error| DiskError { journal, reason: error.to_string() })?,
+            intake,
             view,
             random: host.rng(),
             checks: Checks::new(host),

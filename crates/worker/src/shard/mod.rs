@@ -5,6 +5,7 @@
 
 mod adoption;
 mod archive;
+mod attempts;
 mod carry_transfer;
 mod checks;
 mod clearing;

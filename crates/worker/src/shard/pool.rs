@@ -13,8 +13,9 @@ const REVIEW: Duration = Duration::from_millis(100);
 /// A larger round makes the rest of its triples as it goes.
 const ANDS_MAX: u64 = 1 << 29;
 
-/// `bids` is how many have come so far, for each input.
-pub async fn fill(live: &Live, computation: &Computation, bids: &Mutex<Vec<usize>>) {
+/// `bids` is how many have come so far, for each input. Triples and reserve take a quarter of `memory_bytes` at most.
+pub async fn fill(live: &Live, computation: &Computation, bids: &Mutex<Vec<usize>>, memory_bytes: u64) {
+    let most_ands = ANDS_MAX.min(memory_bytes / 4 / (Reserve::BYTES_AN_AND + 1));
     let (post, worker) = (&live.post, &live.post.worker);
     // How many bids the latest estimate was for. One takes milliseconds, so it waits for an eighth more.
     let mut estimated = 0;
@@ -40,7 +41,7 @@ pub async fn fill(live: &Live, computation: &Computation, bids: &Mutex<Vec<usize
         let usual = post.archive.usual_ands(live.window.stage);
         let (mut ands, mut reserve) = (usual / 10 * 11, Reserve::default());
         loop {
-            ands = ands.max(estimate().await / 4 * 5).min(ANDS_MAX);
+            ands = ands.max(estimate().await / 4 * 5).min(most_ands);
             computation.want(ands);
             // The allocator has kept what the last round used.
             reserve.grow(&worker.host, ands.saturating_sub(usual / 4 * 5)).await;
@@ -53,7 +54,7 @@ pub async fn fill(live: &Live, computation: &Computation, bids: &Mutex<Vec<usize
         () = ahead, if !worker.config.cold => {}
     }
     // The log now takes a while to agree, and the processors have nothing else to do.
-    computation.want(estimate().await.min(ANDS_MAX));
+    computation.want(estimate().await.min(most_ands));
 }
 
 /// Memory that has been touched, and goes back to the allocator at the close for the computation to find there.

@@ -3,6 +3,9 @@
 //! Turning a ciphertext into shares sends nothing and so releases nothing, and need not wait for the log. What is
 //! left for the agreed set is to skip the few sheets that are not in it, and to copy out the bids that stand.
 //!
+//! Shares take several times the room of the ciphertext. So once the table is full, further sheets are *deferred*:
+//! each batch turns its own part of them into shares when its turn comes, and lets go of them afterwards.
+//!
 //! How auctions fall into streams and batches picks the mask of every gate. It follows from the agreed set and the
 //! constants here alone, and never from the order in which this operator happened to get its sheets.
 
@@ -10,27 +13,42 @@ use bulkhead_engine::{Auction, Batch, Bids};
 use bulkhead_primitives::Window;
 use bulkhead_protocol::{
     form::InputForm,
-    sheet::CheckedSheet,
+    sheet::{Bid, CheckedSheet},
     standing::{Line, resolve},
 };
 use bulkhead_sharing::{PadBook, Rows};
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 /// What an auction weighs before it has any bid, in lines.
 const AUCTION_WEIGHT: usize = 2;
 /// A batch takes no more auctions once it weighs this much, which bounds the memory of its circuit.
 const BATCH_WEIGHT: usize = 1 << 18;
+/// A line weighs one for each of these that the program may need for it.
+const BYTES_A_WEIGHT: u64 = 1 << 10;
+/// What a batch needs at most, unless one auction alone needs more.
+pub const BATCH_BYTES: u64 = BATCH_WEIGHT as u64 * BYTES_A_WEIGHT;
+/// A list that an earlier stage handed on is taken to have a row for so many bytes of the carry.
+const CARRY_BYTES_A_LINE: usize = 4;
 
 pub struct Table {
-    inputs: Arc<[InputForm]>,
-    shards: u32,
-    pads: Arc<PadBook>,
+    sharer: Sharer,
     /// By the auction's place in the shard.
     auctions: Vec<Lines>,
     sheets: Vec<CheckedSheet>,
+    /// The sheets before this place are in `auctions`, and the rest are deferred.
+    first_deferred: usize,
+    room_bytes: u64,
     /// For each input, withdrawals aside.
     bids: Vec<usize>,
     shares: Rows,
+}
+
+/// Turns sheets into lines.
+#[derive(Clone)]
+struct Sharer {
+    inputs: Arc<[InputForm]>,
+    shards: u32,
+    pads: Arc<PadBook>,
 }
 
 #[derive(Default)]
@@ -50,16 +68,70 @@ struct Source {
 
 /// The auctions of one batch, before their bids are resolved.
 pub struct Lot {
-    inputs: Arc<[InputForm]>,
+    sharer: Sharer,
     /// For each sheet that we hold, whether it is in the agreed set; `None` if all are.
     counts: Option<Arc<[bool]>>,
-    auctions: Vec<(Auction, Lines)>,
+    /// The shard's deferred sheets that count, with their places.
+    deferred: Arc<[(u32, CheckedSheet)]>,
+    /// The place in the shard of the first auction.
+    first: usize,
+    auctions: Vec<Auction>,
+    lines: Vec<Lines>,
+    /// Of any one auction.
+    pub most_lines: u64,
+}
+
+impl Sharer {
+    fn place_of(&self, bid: &Bid) -> usize {
+        (bid.auction / self.shards) as usize
+    }
+
+    /// Adds the sheet's bids for a run of auctions that starts at place `first`. `shares` is scratch space.
+    fn add(&self, place: u32, sheet: &CheckedSheet, first: usize, auctions: &mut [Lines], shares: &mut Rows) {
+        let party = sheet.header.party;
+        shares.clear();
+        self.pads.of(party).share_sheet(sheet.header_digest(), &sheet.sealed, shares);
+        let (mut clear, mut sealed) = (0, 0);
+        for bid in &sheet.header.bids {
+            let form = &self.inputs[usize::from(bid.input)];
+            let (clear_bytes, sealed_bytes) =
+                if bid.withdrawn { (0, 0) } else { (form.clear_bytes, form.sealed_bytes) };
+            if let Some(index) = self.place_of(bid).checked_sub(first)
+                && let Some(Lines { lines, rows, .. }) = auctions.get_mut(index)
+            {
+                let Bid { input, slot, version, withdrawn, .. } = *bid;
+                let content = Source { sheet: place, row: rows.len() };
+                lines.push(Line { party, input, slot, version, withdrawn, content });
+                rows.extend_from_slice(&sheet.header.clear[clear..][..clear_bytes]);
+                for plane in &shares.planes {
+                    rows.extend_from_slice(&plane[sealed..][..sealed_bytes]);
+                }
+            }
+            clear += clear_bytes;
+            sealed += sealed_bytes;
+        }
+    }
+
+    /// Whether the sheet has a bid for an auction at one of these places.
+    fn touches(&self, sheet: &CheckedSheet, places: Range<usize>) -> bool {
+        let bids = &sheet.header.bids;
+        let next = bids.partition_point(|bid| self.place_of(bid) < places.start);
+        bids.get(next).is_some_and(|bid| self.place_of(bid) < places.end)
+    }
 }
 
 impl Table {
-    pub fn new(inputs: &[InputForm], shards: u16, pads: Arc<PadBook>) -> Self {
-        let (bids, inputs, shards) = (vec![0; inputs.len()], inputs.into(), shards.into());
-        Self { inputs, shards, pads, auctions: Vec::new(), sheets: Vec::new(), bids, shares: Rows::default() }
+    /// Sheets are deferred once their lines would take more than `room_bytes`.
+    pub fn new(inputs: &[InputForm], shards: u16, pads: Arc<PadBook>, room_bytes: u64) -> Self {
+        Self {
+            sharer: Sharer { inputs: inputs.into(), shards: shards.into(), pads },
+            auctions: Vec::new(),
+            sheets: Vec::new(),
+            first_deferred: 0,
+            room_bytes,
+            bids: vec![0; inputs.len()],
+            shares: Rows::default(),
+        }
     }
 
     /// How many bids have come for each input, counting those that were later replaced.
@@ -68,35 +140,18 @@ impl Table {
     }
 
     pub fn add(&mut self, sheet: CheckedSheet) {
-        let (party, place) = (sheet.header.party, self.sheets.len() as u32);
-        self.shares.clear();
-        self.pads.of(party).share_sheet(sheet.header_digest(), &sheet.sealed, &mut self.shares);
-        let (mut clear, mut sealed) = (0, 0);
-        for bid in &sheet.header.bids {
-            let auction = (bid.auction / self.shards) as usize;
-            if auction >= self.auctions.len() {
-                self.auctions.resize_with(auction + 1, Lines::default);
-            }
-            let Lines { lines, rows, .. } = &mut self.auctions[auction];
-            let content = Source { sheet: place, row: rows.len() };
-            lines.push(Line {
-                party,
-                input: bid.input,
-                slot: bid.slot,
-                version: bid.version,
-                withdrawn: bid.withdrawn,
-                content,
-            });
-            if !bid.withdrawn {
-                let InputForm { clear_bytes, sealed_bytes, .. } = self.inputs[usize::from(bid.input)];
-                rows.extend_from_slice(&sheet.header.clear[clear..][..clear_bytes]);
-                self.shares
-                    .planes
-                    .iter()
-                    .for_each(|plane| rows.extend_from_slice(&plane[sealed..][..sealed_bytes]));
-                (clear, sealed) = (clear + clear_bytes, sealed + sealed_bytes);
-                self.bids[usize::from(bid.input)] += 1;
-            }
+        let header = &sheet.header;
+        for bid in header.bids.iter().filter(|bid| !bid.withdrawn) {
+            self.bids[usize::from(bid.input)] += 1;
+        }
+        let bytes =
+            header.bids.len() * size_of::<Line<Source>>() + header.clear.len() + 3 * sheet.sealed.len();
+        if self.first_deferred == self.sheets.len() && bytes as u64 <= self.room_bytes {
+            self.room_bytes -= bytes as u64;
+            let auctions = header.bids.last().map_or(0, |bid| self.sharer.place_of(bid) + 1);
+            self.auctions.resize_with(auctions.max(self.auctions.len()), Lines::default);
+            self.sharer.add(self.sheets.len() as u32, &sheet, 0, &mut self.auctions, &mut self.shares);
+            self.first_deferred += 1;
         }
         self.sheets.push(sheet);
     }
@@ -118,30 +173,63 @@ impl Table {
     }
 
     /// Deals the shard's auctions out to the streams in runs of about equal weight, and each run into batches.
-    /// `agreed` are the places of the sheets that count.
+    /// `agreed` are the places of the sheets that count, and `bytes_a_bid` is the memory that the program needs
+    /// for each bid of an auction with so many.
     pub fn deal(
         mut self,
         auctions: Vec<Auction>,
         agreed: impl Iterator<Item = u32>,
         streams: usize,
+        bytes_a_bid: impl Fn(u64) -> u64,
     ) -> Vec<Vec<Lot>> {
         self.auctions.resize_with(auctions.len(), Lines::default);
         let mut counts = vec![false; self.sheets.len()];
         agreed.for_each(|place| counts[place as usize] = true);
-        let mut weights: Vec<_> = self.auctions.iter().map(|it| AUCTION_WEIGHT + it.lines.len()).collect();
-        for (sheet, _) in self.sheets.iter().zip(&counts).filter(|(_, counts)| !**counts) {
-            sheet.header.bids.iter().for_each(|bid| weights[(bid.auction / self.shards) as usize] -= 1);
+
+        // Only the lines that count may weigh, deferred or not: the rest differs from one operator to the next.
+        let mut lines: Vec<_> = self.auctions.iter().map(|it| it.lines.len()).collect();
+        let mut deferred = Vec::new();
+        for (place, sheet) in self.sheets.iter().enumerate() {
+            let is_deferred = place >= self.first_deferred;
+            if is_deferred && counts[place] {
+                sheet.header.bids.iter().for_each(|bid| lines[self.sharer.place_of(bid)] += 1);
+                deferred.push((place as u32, sheet.clone()));
+            } else if !is_deferred && !counts[place] {
+                sheet.header.bids.iter().for_each(|bid| lines[self.sharer.place_of(bid)] -= 1);
+            }
         }
+        for (lines, auction) in lines.iter_mut().zip(&auctions) {
+            *lines += auction.carry.len() / CARRY_BYTES_A_LINE;
+        }
+        let weights: Vec<_> = lines.iter().map(|&lines| weight(lines, &bytes_a_bid)).collect();
 
         let counts = counts.contains(&false).then(|| Arc::<[bool]>::from(counts));
-        let mut auctions = auctions.into_iter().zip(self.auctions);
-        let mut lot = |size| Lot {
-            inputs: self.inputs.clone(),
-            counts: counts.clone(),
-            auctions: auctions.by_ref().take(size).collect(),
+        let deferred = Arc::<[_]>::from(deferred);
+        let mut auctions = auctions.into_iter();
+        let mut tables = self.auctions.into_iter();
+        let mut next = 0;
+        let mut lot = |size| {
+            let first = next;
+            next += size;
+            Lot {
+                sharer: self.sharer.clone(),
+                counts: counts.clone(),
+                deferred: deferred.clone(),
+                first,
+                auctions: auctions.by_ref().take(size).collect(),
+                lines: tables.by_ref().take(size).collect(),
+                most_lines: lines[first..next].iter().max().map_or(0, |&most| most as u64),
+            }
         };
         plan(&weights, streams).into_iter().map(|sizes| sizes.into_iter().map(&mut lot).collect()).collect()
     }
+}
+
+/// Of an auction with so many lines. One that fills a batch weighs no more than that, since it cannot be split.
+fn weight(lines: usize, bytes_a_bid: impl Fn(u64) -> u64) -> usize {
+    let lines = (AUCTION_WEIGHT + lines) as u64;
+    let weight_a_line = (bytes_a_bid(lines) / BYTES_A_WEIGHT).max(1);
+    lines.saturating_mul(weight_a_line).min(BATCH_WEIGHT as u64) as usize
 }
 
 /// For each stream, how many auctions each of its batches has.
@@ -179,10 +267,16 @@ impl Lines {
 }
 
 impl Lot {
-    pub fn into_batch(self, window: Window) -> Batch {
-        let mut batch =
-            Batch { window, auctions: Vec::new(), inputs: vec![Bids::default(); self.inputs.len()] };
-        for (mut auction, mut lines) in self.auctions {
+    pub fn into_batch(mut self, window: Window) -> Batch {
+        let mut shares = Rows::default();
+        for (place, sheet) in self.deferred.iter() {
+            if self.sharer.touches(sheet, self.first..self.first + self.lines.len()) {
+                self.sharer.add(*place, sheet, self.first, &mut self.lines, &mut shares);
+            }
+        }
+        let inputs = &self.sharer.inputs;
+        let mut batch = Batch { window, auctions: Vec::new(), inputs: vec![Bids::default(); inputs.len()] };
+        for (mut auction, mut lines) in self.auctions.into_iter().zip(self.lines) {
             lines.sort();
             if let Some(counts) = &self.counts {
                 lines.lines.retain(|line| counts[line.content.sheet as usize]);
@@ -190,7 +284,7 @@ impl Lot {
             batch.inputs.iter_mut().for_each(|bids| bids.counts.push(0));
             auction.equivocators = resolve(&lines.lines, |line| {
                 let (form, bids) =
-                    (&self.inputs[usize::from(line.input)], &mut batch.inputs[usize::from(line.input)]);
+                    (&inputs[usize::from(line.input)], &mut batch.inputs[usize::from(line.input)]);
                 bids.counts[batch.auctions.len()] += 1;
                 bids.senders.push(line.party);
                 bids.slots.push(line.slot);
@@ -220,6 +314,14 @@ mod tests {
         assert_eq!(plan(&[BATCH_WEIGHT / 4; 16], 2), [[4, 4], [4, 4]]);
     }
 
+    #[test]
+    fn a_rule_whose_cost_grows_with_the_square_of_its_bids_gets_smaller_batches() {
+        let linear = [weight(1000, |_| 500); 64];
+        let quadratic = [weight(1000, |bids| 64 * bids); 64];
+        assert_eq!(plan(&linear, 1), [[64]]);
+        assert_eq!(plan(&quadratic, 1), [[4; 16]]);
+    }
+
     /// The program's hash covers the engine's order of gates, and not this. An operator that restarted on a release
     /// with another plan would put the masks that it had used on other gates.
     #[test]
@@ -241,23 +343,28 @@ mod tests {
             CheckedSheet::from_own_disk(sheet(&ledger, header), ledger.roster().genesis())
         };
         let agreed = [offer(0, 1, 1), offer(0, 0, 1), offer(0, 1, 2), offer(1, 2, 1), offer(3, 0, 1)];
-        let batches = |held: Vec<CheckedSheet>| {
+        let batches = |held: Vec<CheckedSheet>, room_bytes| {
             let seeds = Seeds::dealt(Digest::ZERO, Committee::Seven, 0, 1).remove(0);
             let mut table = Table::new(
                 &ledger.deployments()[0].program.form.inputs,
                 1,
                 Arc::new(PadBook::new(seeds.into(), 0)),
+                room_bytes,
             );
             held.iter().for_each(|sheet| table.add(sheet.clone()));
             let counted = (0..).zip(&held).filter(|(_, sheet)| agreed.iter().any(|it| it.id() == sheet.id()));
             let auctions = (0..AUCTIONS).map(|number| Auction { number, ..Auction::default() }).collect();
-            let lots = table.deal(auctions, counted.map(|(place, _)| place), 2).into_iter().flatten();
+            let lots = table.deal(auctions, counted.map(|(place, _)| place), 2, |_| 0).into_iter().flatten();
             let offers = lots.map(|lot| lot.into_batch(window).inputs.remove(0));
             offers.map(|bids| (bids.counts, bids.senders, bids.sealed)).collect::<Vec<_>>()
         };
-        let plain = batches(agreed.to_vec());
+        let plain = batches(agreed.to_vec(), u64::MAX);
         assert_eq!((&plain[0].0, &plain[0].1), (&vec![2], &vec![party(0), party(1)]));
         let strays = (3..20).map(|version| offer(3, 0, version));
-        assert_eq!(batches(strays.chain(agreed.iter().rev().cloned()).collect()), plain);
+        let held: Vec<_> = strays.chain(agreed.iter().rev().cloned()).collect();
+        // With room for every sheet, for all but the last few, for some of the strays, and for none.
+        for room_bytes in [u64::MAX, 1000, 200, 0] {
+            assert_eq!(batches(held.clone(), room_bytes), plain);
+        }
     }
 }

@@ -10,6 +10,7 @@
 use super::{
     Post, adoption,
     archive::{Announcement, intake_journal},
+    attempts::Attempts,
     clearing::{self, Computed},
     desk::{self, Mail},
 };
@@ -102,15 +103,17 @@ impl Live {
         let desk = worker.spawn_vital(desk::run(self.clone(), seat, start, journal, mail, to_table));
         let _closing = worker.host.spawn(self.clone().close_in_time());
 
+        let mut attempts = Attempts::open(&self).await?;
         let record = tokio::select! {
             biased;
-            record = self.compute(from_desk) => record,
+            record = async { Ok::<_, Error>(self.compute(from_desk, attempts.begin(&self).await?).await) } => record?,
             record = self.adopt() => record,
         };
         post.archive.store(record).await?;
         self.mailbox.progress.update(|progress| progress.recovered = true);
         self.mailbox.desk.send(Mail::Finish).await.ok();
         desk.await;
+        attempts.forget().await?;
         post.live.update(|live| live.remove(&self.window));
         Ok(())
     }
@@ -159,9 +162,10 @@ impl Live {
     }
 
     /// Never returns if our results are not the published ones.
-    async fn compute(&self, from_desk: mpsc::UnboundedReceiver<desk::Handover>) -> Record {
+    async fn compute(&self, from_desk: mpsc::UnboundedReceiver<desk::Handover>, memory_bytes: u64) -> Record {
         let (post, host) = (&self.post, &self.post.worker.host);
-        let Computed { agreed, results, cleared, bidders } = clearing::clear(self, from_desk).await;
+        let Computed { agreed, results, cleared, bidders } =
+            clearing::clear(self, from_desk, memory_bytes).await;
         let _certifying = host.spawn(self.clone().certify(cleared.clone()));
         let audience = bidders.await.with(&results, &post.program.form);
 

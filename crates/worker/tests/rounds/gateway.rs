@@ -36,8 +36,12 @@ impl<'a> Caller<'a> {
     /// Admits a carrier, whose quota is three sheets, and connects it to every operator.
     async fn admitted(site: &'a Site) -> Vec<Self> {
         site.at(0, -3500).await;
-        let bidder =
-            Bidder { party: CARRIER, key: bidder_key(CARRIER).public().clone(), quota_bytes: 3 * 272 };
+        let bidder = Bidder {
+            party: CARRIER,
+            key: bidder_key(CARRIER).public().clone(),
+            quota_bytes: 3 * bulkhead_protocol::sheet::memory_bytes(1, 0),
+            slots: 256,
+        };
         site.admin.change(Change::Admit { deployment: 0, bidders: vec![bidder] }).await.unwrap();
         site.world.sleep(Duration::from_millis(100)).await;
         let connect = async |operator| Self::connect(site, operator, &bidder_key(CARRIER)).await.0;

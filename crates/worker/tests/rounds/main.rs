@@ -6,5 +6,6 @@
 #![allow(clippy::unwrap_used)]
 
 mod gateway;
+mod memory;
 mod recovery;
 mod trial;

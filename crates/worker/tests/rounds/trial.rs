@@ -165,6 +165,10 @@ impl Site {
     }
 
     pub fn start_worker(&self, operator: u8, index: u8) {
+        self.start_worker_with(operator, index, self.trial.policy.memory_bytes());
+    }
+
+    pub fn start_worker_with(&self, operator: u8, index: u8, memory_bytes: u64) {
         let machine = self.worker(operator, index);
         let config = bulkhead_worker::Config {
             control: address(&self.control(operator)),
@@ -172,6 +176,7 @@ impl Site {
             address: address(&machine),
             cold: self.trial.policy.cold,
             grace: self.trial.policy.grace(),
+            memory_bytes,
         };
         let host = machine.boot();
         let node = bulkhead_worker::run(host.clone(), config, operator_key(OperatorId(operator)));

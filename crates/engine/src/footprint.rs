@@ -1,0 +1,406 @@
+//! The most that one auction can cost, from the program alone.
+//!
+//! This is an abstract interpretation: it runs the program on bounds for the lengths of its lists, in place of
+//! the lists. The bounds on rows and turns hold whatever the bids say. The bytes that a row takes are an estimate.
+//!
+//! Two things rest on it: which parties may be admitted, and how a round is cut into batches. The second picks the
+//! mask of every gate, so raise `Compiled::VERSION` with any change here.
+
+use crate::Engine;
+use bulkhead_compiler::{Compiled, Mechanism};
+use bulkhead_language::{
+    ir::{Block, Op, Statement, Var},
+    scalar::Binary,
+};
+use std::collections::BTreeMap;
+
+/// The compiler refuses a range that may be longer, unless it only numbers the rows of a list.
+const LONGEST_RANGE: u64 = 4096;
+/// A scalar takes this much in the clear, with the routes that move it, and three times its bits on top for its
+/// shares and the gates that wait on them.
+const SCALAR_BYTES: u64 = 32;
+const BYTES_A_BIT: u64 = 3;
+/// Loops cost time more than memory. A budget allows one turn for so many of its bytes.
+const BUDGET_BYTES_A_TURN: u64 = 1024;
+/// Rows are numbered in 32 bits.
+const MOST_BIDS: u64 = 1 << 31;
+/// A list that still grows ever faster after so many turns of a loop has no useful bound.
+const TURNS_FOLLOWED: u64 = 8;
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Footprint {
+    /// Of the longest list.
+    pub rows: u64,
+    /// Of the step that takes the most.
+    pub memory_bytes: u64,
+    /// Of all loops, which run one after another.
+    pub turns: u64,
+}
+
+impl Engine {
+    /// The most that an auction can cost in which no input has more than so many bids.
+    pub fn footprint(&self, bids: u64) -> Footprint {
+        let mut analysis = Analysis {
+            compiled: &self.compiled,
+            bids,
+            sizes: vec![Size::default(); self.compiled.program.variables.len()],
+            lanes: vec![1],
+            comparisons: BTreeMap::new(),
+            footprint: Footprint::default(),
+        };
+        for statement in self.compiled.program.stages.iter().flatten() {
+            analysis.statement(statement);
+        }
+        analysis.footprint
+    }
+
+    /// The memory that each bid may take, in an auction of about so many. It is remembered, so it is cheap.
+    pub fn bytes_a_bid(&self, bids: u64) -> u64 {
+        let bids = bids.clamp(1, MOST_BIDS).next_power_of_two();
+        *self.bytes_a_bid[bids.ilog2() as usize].get_or_init(|| self.footprint(bids).memory_bytes / bids)
+    }
+
+    /// The most bids for each input with which an auction stays within a budget. Zero if none does.
+    pub fn most_bids_within(&self, budget_bytes: u64) -> u64 {
+        let mut fitting = 0;
+        let mut too_many = MOST_BIDS;
+        while too_many - fitting > 1 {
+            let bids = fitting.midpoint(too_many);
+            let Footprint { rows, memory_bytes, turns } = self.footprint(bids);
+            if rows < MOST_BIDS && memory_bytes <= budget_bytes && turns <= budget_bytes / BUDGET_BYTES_A_TURN
+            {
+                fitting = bids;
+            } else {
+                too_many = bids;
+            }
+        }
+        fitting
+    }
+}
+
+/// Bounds on what a variable holds, in all the lanes of the body that computes it.
+#[derive(Clone, Default, PartialEq)]
+struct Size {
+    /// How many maps are around that body.
+    depth: usize,
+    /// One for each level of nesting, outermost first.
+    lists: Vec<Lists>,
+    /// No scalar in it is larger.
+    largest: u64,
+    /// Nor is the sum of all its scalars larger than this.
+    sum: u64,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Lists {
+    longest: u64,
+    /// Of all the lists together. With groups this is far less than their number times the longest.
+    rows: u64,
+}
+
+impl Size {
+    /// Of which nothing is known but its lengths.
+    fn opaque(lists: Vec<Lists>) -> Self {
+        Self { depth: 0, lists, largest: u64::MAX, sum: u64::MAX }
+    }
+
+    fn outer(&self) -> Lists {
+        self.lists.first().copied().unwrap_or_default()
+    }
+
+    /// Its rows, each in a lane of its own.
+    fn rows(&self) -> Self {
+        Self { lists: self.lists.iter().skip(1).copied().collect(), ..*self }
+    }
+
+    /// A copy of any one of its lanes in each of so many.
+    fn copied(&self, lanes: u64) -> Self {
+        let mut copy = Self { sum: u64::MAX, ..self.clone() };
+        let mut rows = lanes;
+        for lists in &mut copy.lists {
+            rows = rows.saturating_mul(lists.longest).min(lanes.saturating_mul(lists.rows));
+            lists.rows = rows;
+        }
+        copy
+    }
+
+    fn lengths(&self) -> impl Iterator<Item = u64> {
+        self.lists.iter().flat_map(|lists| [lists.longest, lists.rows])
+    }
+
+    fn lengths_mut(&mut self) -> impl Iterator<Item = &mut u64> {
+        self.lists.iter_mut().flat_map(|lists| [&mut lists.longest, &mut lists.rows])
+    }
+}
+
+struct Analysis<'a> {
+    compiled: &'a Compiled,
+    bids: u64,
+    /// For each variable.
+    sizes: Vec<Size>,
+    /// Of the top of the stage, and of each map around the current statement.
+    lanes: Vec<u64>,
+    /// The two sides of each comparison of single scalars.
+    comparisons: BTreeMap<Var, [Var; 2]>,
+    footprint: Footprint,
+}
+
+impl Analysis<'_> {
+    fn depth(&self) -> usize {
+        self.lanes.len() - 1
+    }
+
+    fn lanes(&self) -> u64 {
+        self.lanes[self.depth()]
+    }
+
+    fn statement(&mut self, statement: &Statement) {
+        // As in the machine, what does not depend on a map's row is computed around that map.
+        let home = self.deepest_use(statement).min(self.depth());
+        let inner_lanes = self.lanes.split_off(home + 1);
+        let sizes = self.results(statement);
+        self.define(&statement.results, sizes);
+        self.lanes.extend(inner_lanes);
+    }
+
+    fn deepest_use(&self, statement: &Statement) -> usize {
+        if matches!(statement.op, Op::Random | Op::Declassify { .. }) {
+            return usize::MAX;
+        }
+        let mut used = statement.op.operands();
+        let mut deepest = 0;
+        if let Some(body) = statement.op.body() {
+            used.extend(&body.yields);
+            for inner in &body.statements {
+                deepest = deepest.max(self.deepest_use(inner));
+            }
+        }
+        used.iter().map(|var| self.sizes[var.index()].depth).fold(deepest, usize::max)
+    }
+
+    fn define(&mut self, variables: &[Var], sizes: Vec<Size>) {
+        let mut bytes = 0u64;
+        for (&var, mut size) in variables.iter().zip(sizes) {
+            let ty = self.compiled.program[var].ty;
+            size.depth = self.depth();
+            size.lists.resize(ty.depth.into(), Lists::default());
+            let scalars = size.lists.last().map_or(self.lanes(), |lists| lists.rows);
+            size.largest = if ty.scalar.is_signed() { u64::MAX } else { size.largest.min(ty.scalar.mask()) };
+            size.sum = size.sum.min(scalars.saturating_mul(size.largest));
+            bytes = bytes.saturating_add(self.note_rows(var, &size));
+            self.sizes[var.index()] = size;
+        }
+        self.footprint.memory_bytes = self.footprint.memory_bytes.max(bytes);
+    }
+
+    /// Returns the bytes that they take.
+    fn note_rows(&mut self, var: Var, size: &Size) -> u64 {
+        let rows = size.lists.iter().map(|lists| lists.rows).fold(self.lanes(), u64::max);
+        self.footprint.rows = self.footprint.rows.max(rows);
+        let bits = u64::from(self.compiled.program[var].ty.scalar.bits());
+        let bytes = rows.saturating_mul(SCALAR_BYTES + BYTES_A_BIT * bits);
+        self.footprint.memory_bytes = self.footprint.memory_bytes.max(bytes);
+        bytes
+    }
+
+    /// A variable from around a map is copied for each row of the map.
+    fn read(&mut self, var: Var) -> Size {
+        let size = &self.sizes[var.index()];
+        if size.depth >= self.depth() {
+            return size.clone();
+        }
+        let copy = size.copied(self.lanes());
+        self.note_rows(var, &copy);
+        copy
+    }
+
+    fn read_all(&mut self, variables: &[Var]) -> Vec<Size> {
+        variables.iter().map(|&var| self.read(var)).collect()
+    }
+
+    fn results(&mut self, Statement { results, op, .. }: &Statement) -> Vec<Size> {
+        match op {
+            Op::Input { .. } => {
+                vec![Size::opaque(vec![Lists { longest: self.bids, rows: self.bids }]); results.len()]
+            }
+            Op::Map { lists, body } => self.map(lists, body),
+            Op::Loop { lists, initial, body } => self.repeat(lists, initial, body),
+            Op::Reduce { lists, .. } | Op::Scan { lists, .. } => {
+                self.read_all(lists).into_iter().map(|list| Size::opaque(list.lists)).collect()
+            }
+            Op::Sort { lists, .. } => self.read_all(lists),
+            Op::Group { lists, .. } => self
+                .read_all(lists)
+                .into_iter()
+                .map(|list| Size { lists: vec![list.outer(); 2], ..list })
+                .collect(),
+            Op::List(items) => vec![self.list(items)],
+            Op::Range(count) => {
+                let count = self.read(*count);
+                let longest = count.largest.min(LONGEST_RANGE.max(self.footprint.rows));
+                let rows = count.sum.min(self.lanes().saturating_mul(longest));
+                vec![Size { largest: longest, ..Size::opaque(vec![Lists { longest, rows }]) }]
+            }
+            Op::Length(list) => {
+                let list = &self.sizes[list.index()];
+                let is_copied = list.depth < self.depth();
+                let sum = if is_copied { u64::MAX } else { list.outer().rows };
+                vec![Size { largest: list.outer().longest, sum, ..Size::default() }]
+            }
+            Op::Index { list, index } => {
+                // A clear index reads the list where it lies. A secret one needs all of it in every lane.
+                if self.compiled.mechanism(*index) == Mechanism::Shared {
+                    self.read(*list);
+                }
+                vec![self.sizes[list.index()].rows().copied(self.lanes())]
+            }
+            Op::Flatten(list) => {
+                let list = self.read(*list);
+                let mut flat = list.rows();
+                if let Some(joined) = flat.lists.first_mut() {
+                    joined.longest = joined.longest.saturating_mul(list.outer().longest).min(joined.rows);
+                }
+                vec![flat]
+            }
+            Op::Less(pairs) if let [(left, right)] = pairs[..] => {
+                self.comparisons.insert(results[0], [left, right]);
+                vec![Size::opaque(Vec::new())]
+            }
+            _ => vec![self.scalar(op)],
+        }
+    }
+
+    /// Values matter only because one may be the length of a range.
+    fn scalar(&mut self, op: &Op) -> Size {
+        let unknown = Size::opaque(Vec::new());
+        match *op {
+            Op::Constant(word) => Size { largest: word, ..unknown },
+            Op::Cast(value) | Op::Annotate { value, .. } | Op::Declassify { value, .. } => self.read(value),
+            Op::Select { condition, then, otherwise } => {
+                let one = self.read(then);
+                let other = self.read(otherwise);
+                let is_minimum = self.comparisons.get(&condition) == Some(&[then, otherwise]);
+                if is_minimum {
+                    return Size {
+                        largest: one.largest.min(other.largest),
+                        sum: one.sum.min(other.sum),
+                        ..unknown
+                    };
+                }
+                Size {
+                    largest: one.largest.max(other.largest),
+                    sum: one.sum.saturating_add(other.sum),
+                    ..unknown
+                }
+            }
+            Op::Binary(binary, left, right) => {
+                let left = self.read(left);
+                let right = self.read(right);
+                match binary {
+                    Binary::Add | Binary::SaturatingAdd => Size {
+                        largest: left.largest.saturating_add(right.largest),
+                        sum: left.sum.saturating_add(right.sum),
+                        ..unknown
+                    },
+                    Binary::Multiply | Binary::SaturatingMultiply => {
+                        Size { largest: left.largest.saturating_mul(right.largest), ..unknown }
+                    }
+                    Binary::And => Size { largest: left.largest.min(right.largest), ..unknown },
+                    Binary::SaturatingSubtract | Binary::Divide | Binary::Remainder | Binary::ShiftRight => {
+                        left
+                    }
+                    _ => unknown,
+                }
+            }
+            _ => unknown,
+        }
+    }
+
+    fn list(&mut self, items: &[Var]) -> Size {
+        let length = items.len() as u64;
+        let mut list = Size::default();
+        for item in self.read_all(items) {
+            list.lists.resize(item.lists.len(), Lists::default());
+            for (all, one) in list.lists.iter_mut().zip(&item.lists) {
+                all.longest = all.longest.max(one.longest);
+                all.rows = all.rows.saturating_add(one.rows);
+            }
+            list.largest = list.largest.max(item.largest);
+            list.sum = list.sum.saturating_add(item.sum);
+        }
+        list.lists.insert(0, Lists { longest: length, rows: length.saturating_mul(self.lanes()) });
+        list
+    }
+
+    fn body(&mut self, body: &Block, arguments: Vec<Size>) -> Vec<Size> {
+        self.define(&body.parameters, arguments);
+        for statement in &body.statements {
+            self.statement(statement);
+        }
+        let yields = self.read_all(&body.yields);
+        // The next turn of a loop around this body must not take its variables for ones from outside.
+        for var in body.statements.iter().flat_map(|statement| &statement.results).chain(&body.parameters) {
+            self.sizes[var.index()].depth = 0;
+        }
+        yields
+    }
+
+    fn map(&mut self, lists: &[Var], body: &Block) -> Vec<Size> {
+        let lists = self.read_all(lists);
+        let outer = lists.first().map(Size::outer).unwrap_or_default();
+        self.lanes.push(outer.rows);
+        let mut results = self.body(body, lists.iter().map(Size::rows).collect());
+        self.lanes.pop();
+        for result in &mut results {
+            result.lists.insert(0, outer);
+        }
+        results
+    }
+
+    /// Follows a loop until the lists that it carries stop growing, or grow at a steady rate.
+    fn repeat(&mut self, lists: &[Var], initial: &[Var], body: &Block) -> Vec<Size> {
+        let lists = self.read_all(lists);
+        let turns = lists.first().map_or(0, |list| list.outer().longest);
+        let rows: Vec<_> = lists.iter().map(|list| list.rows().copied(self.lanes())).collect();
+        let mut carried: Vec<_> =
+            self.read_all(initial).into_iter().map(|it| Size::opaque(it.lists)).collect();
+        let turns_before = self.footprint.turns;
+        let mut last_growth = Vec::new();
+        for turn in 1..=turns {
+            let growth = self.turn(body, &mut carried, &rows);
+            if growth.iter().all(|&added| added == 0) || turn == turns {
+                break;
+            }
+            let is_steady = growth == last_growth;
+            if is_steady || turn == TURNS_FOLLOWED {
+                for (length, &added) in carried.iter_mut().flat_map(Size::lengths_mut).zip(&growth) {
+                    let turns_left = if is_steady { turns - turn } else { u64::MAX };
+                    *length = length.saturating_add(added.saturating_mul(turns_left));
+                }
+                // The last turn works on the longest lists.
+                self.turn(body, &mut carried, &rows);
+                break;
+            }
+            last_growth = growth;
+        }
+        let inner_turns = if turns == 0 { 0 } else { self.footprint.turns };
+        self.footprint.turns =
+            turns_before.saturating_add(turns.saturating_mul(inner_turns.saturating_add(1)));
+        carried
+    }
+
+    /// Widens the carried sizes by one turn, and returns how much each length grew. It leaves the turns of the
+    /// body's own loops in the footprint.
+    fn turn(&mut self, body: &Block, carried: &mut [Size], rows: &[Size]) -> Vec<u64> {
+        self.footprint.turns = 0;
+        let next = self.body(body, carried.iter().chain(rows).cloned().collect());
+        let mut growth = Vec::new();
+        for (size, next) in carried.iter_mut().zip(&next) {
+            for (length, next) in size.lengths_mut().zip(next.lengths()) {
+                growth.push(next.saturating_sub(*length));
+                *length = next.max(*length);
+            }
+        }
+        growth
+    }
+}

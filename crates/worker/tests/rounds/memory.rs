@@ -1,0 +1,77 @@
+//! Workers that have too little memory, or that die whenever they clear a window.
+
+use crate::trial::{Site, Trial};
+use std::time::Duration;
+
+fn count(site: &Site, path: &str) -> u64 {
+    site.world.paths().get(path).copied().unwrap_or(0)
+}
+
+/// Room for the bids, but not for a second batch. The other operators run all their batches at once.
+#[test]
+fn workers_with_little_memory_get_the_same_results() {
+    let findings = Trial { rounds: 2, ..Trial::default() }.run(40, async |site| {
+        site.at(0, -3900).await;
+        site.kill(6);
+        site.kill(5);
+        site.start_control(5);
+        site.start_worker_with(5, 0, 1 << 20);
+        site.worker(4, 0).crash();
+        site.start_worker_with(4, 0, 1 << 20);
+    });
+    assert!(findings.saved > 0.3);
+}
+
+#[test]
+fn a_window_that_needs_more_memory_waits_until_it_is_added() {
+    let findings = Trial { rounds: 1, ..Trial::default() }.run(41, async |site| {
+        site.at(0, -100).await;
+        for operator in 0..7 {
+            site.worker(operator, 0).crash();
+            site.start_worker_with(operator, 0, 64);
+        }
+        site.world.sleep(Duration::from_secs(20)).await;
+        assert_eq!(count(site, "lacks-memory"), 7);
+        for operator in 0..7 {
+            site.serving(operator).await;
+            site.worker(operator, 0).crash();
+            site.start_worker(operator, 0);
+        }
+    });
+    assert!(findings.saved > 0.9);
+}
+
+/// The workers have too little memory to finish, and are killed as if they had tried all the same.
+#[test]
+fn a_worker_that_dies_at_every_attempt_pauses_until_it_has_more_memory() {
+    let findings = Trial { rounds: 1, ..Trial::default() }.run(42, async |site| {
+        site.at(0, -100).await;
+        let mut restarts = 0;
+        let mut attempts_seen = None;
+        for _ in 0..60 {
+            let attempts = count(site, "lacks-memory");
+            if attempts_seen.is_none_or(|seen| attempts >= seen + 7) {
+                attempts_seen = Some(attempts);
+                restarts += 1;
+                for operator in 0..7 {
+                    site.worker(operator, 0).crash();
+                    site.start_worker_with(operator, 0, 64);
+                }
+            }
+            site.world.sleep(Duration::from_secs(1)).await;
+        }
+        assert!((5..=7).contains(&restarts), "{restarts} restarts in a minute");
+
+        let pauses = count(site, "clearing-paused");
+        for operator in 0..7 {
+            site.serving(operator).await;
+        }
+        for operator in 0..7 {
+            site.worker(operator, 0).crash();
+            site.start_worker(operator, 0);
+        }
+        site.world.sleep(Duration::from_secs(5)).await;
+        assert_eq!(count(site, "clearing-paused"), pauses);
+    });
+    assert!(findings.count("clearing-frugally") > 0 && findings.saved > 0.9);
+}
