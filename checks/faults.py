@@ -82,6 +82,7 @@ SCHEDULES = [
     Schedule("three-paused", "tender", 2, each("pause", (1, 2, 6), "@-0.4+5"), many_faulty=True, outage=True),
     Schedule("all-killed-in-the-rush", "lane", 2, each("kill", range(7), "@-0.4+3"), many_faulty=True, outage=True),
     Schedule("all-killed-in-clearing", "capacity", 2, each("kill", range(7), "@0.2+2"), many_faulty=True, outage=True),
+    Schedule("dark-in-the-rush", "lane", 1, each("kill", range(7), "@-20+15"), window_s=60, many_faulty=True, outage=True),
     Schedule("all-killed-early", "market", 2, each("kill", range(7), "@-10+1"), many_faulty=True, outage=True),
     Schedule("power-cut-and-wipe", "lane", 2, each("kill", range(6), "@-0.4+2") + " wipe:6@-0.4+2", many_faulty=True),
     Schedule("restart-with-two-dead", "lane", 2, "kill:0 kill:1 kill:2@-0.4+1", many_faulty=True),

@@ -23,11 +23,26 @@ We weighed these on paper, and built only the last of each row.
 | What to do while waiting for the log? | Taking bids would let one honest operator that was cut off accept late ones ([121](121-late-bids-through-cheaters-books.md)). So it gives no receipts, and does not seal. |
 | How long a silence is an outage? | A false alarm costs 16 s, and a busy worker can be silent for a second. We took 2 s. At the close itself 0.7 s is enough to wait and see, which costs nothing, since a seal needs those same peers. |
 
-Two traps that we met while writing it:
+Two traps that we saw while designing it:
 - A paused process wakes to a socket full of heartbeats that say "no outage", sent before their senders had noticed. So an answer counts
   only if it echoes a heartbeat from after the recovery.
 - Closing wrote nothing to disk, so a power cut an hour after the seals, with the log stalled, looked like one in the rush. The close is now
   journaled 0.4 s late, when a normal window's holds are long gone. With that line taken out, the test for it fails.
+
+## What it does
+On real processes, with the power off from 20 s to 5 s before the close. The machine was shared and very busy, so the times are rough.
+
+| | bids saved | close moved by |
+| --- | --- | --- |
+| 200 auctions, with moves turned off | 6,659 of 10,510 | |
+| 200 auctions | all 10,510 | 17 s |
+| Tidewater's 2,000 auctions and 640 bidders | all 412,405 | 23 s, of which 7 s were recovery |
+
+After the stall of 45 s, the overdue rounds closed 5 s apart, and a bid that had waited through it was saved. In a healthy round of full size
+at 60 ms no operator suspended its close. We did not measure what the heartbeats cost: 30 small messages a second from each operator for each
+shard, for 17 s a round.
+
+With the ledger changed to take three reports, two cheaters and one paused operator do move a close. That is now a planted bug.
 
 ## What went wrong
 The simulator's new check that no seal is taken back failed 19 seeds of 200. The check was wrong: it listens where frames leave the process,

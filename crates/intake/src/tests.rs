@@ -1,10 +1,11 @@
 //! Seven intakes, a log and some bidders, wired together by hand.
 
 use super::*;
-use bulkhead_primitives::Window;
+use bulkhead_primitives::{Time, Window};
 use bulkhead_protocol::{
     fixtures::{self, party},
     ledger::Entry,
+    motion::{Change, Schedule},
     receipt::Tally,
     seal::{Extent, Hold, Seal},
     sheet::{InspectedSheet, Refusal, Sheet},
@@ -487,3 +488,21 @@ fn holders_still_have_a_book_after_a_power_cut_that_its_author_does_not_survive(
 }
 
 mod over_quota;
+
+/// Otherwise an honest operator that was cut off would take late bids, and vouch for those that cheaters took.
+#[test]
+fn an_operator_that_waits_for_a_move_neither_seals_nor_gives_receipts() {
+    let mut ledger = fixtures::ledger(1);
+    let close = Time { unix_micros: 1 << 40 };
+    let schedule = Schedule { round: 0, close, period: Duration::from_secs(20) };
+    ledger.apply(&fixtures::motion(&ledger, Change::Reschedule { deployment: 0, schedule })).unwrap();
+    let mut bench = Bench::on(ledger, 0);
+    let alone = &mut bench.nodes[0].intake;
+    alone.set_time(close, &bench.ledger);
+    alone.close_by_clock(&bench.ledger);
+
+    let late = bench.sheet(0, 1);
+    bench.submit(&late, [0]);
+    assert!(!bench.nodes[0].intake.is_closed() && bench.tallies.is_empty());
+    assert_eq!(bench.refusals[&bench.id(&late)], Refusal::NotReady);
+}
