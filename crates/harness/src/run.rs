@@ -79,6 +79,11 @@ pub trait Director {
     fn alongside<'a>(&'a self, _scene: &'a Scene) -> LocalBoxFuture<'a, Result<()>> {
         async { Ok(()) }.boxed_local()
     }
+
+    /// Makes, of a real host, the one that a bidder runs on.
+    fn bidder_host(&self, _scene: &Scene, host: Host) -> Host {
+        host
+    }
 }
 
 /// Lets a run be.
@@ -199,7 +204,10 @@ impl Run {
         director.founded(scene).await?;
 
         let (interface, bidders) = (&self.workload.interface, scratch.join("bidders"));
-        let host_of = |party| (party, runtime.host(bidders.join(interface.party_name(party))));
+        let host_of = |party| {
+            let host = runtime.host(bidders.join(interface.party_name(party)));
+            (party, director.bidder_host(scene, host))
+        };
         let hosts: BTreeMap<_, _> = Workload::parties(&self.workload).map(host_of).collect();
         let play = Play {
             host: scene.host.clone(),

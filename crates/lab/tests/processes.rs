@@ -43,6 +43,14 @@ fn operators_come_back_from_lost_disks_over_a_slow_network() {
 }
 
 #[test]
+fn the_cluster_clears_after_a_partition_without_a_quorum_and_a_silent_power_cut() {
+    let report = clears_rightly("--fault partition:0,1,2@0+1 --fault blackout:all@0.5+1").unwrap();
+    assert_eq!(report["named"], json!([]));
+    // Nothing can have been agreed before the partition ended.
+    assert!(report["close_to_result_ms"]["max"].as_f64().unwrap() >= 1000.0, "{report}");
+}
+
+#[test]
 fn a_fault_that_cannot_be_had_is_bad_usage() {
     for fault in ["maim:1", "kill:1@-1"] {
         let run = lab().args(["bids", "--out", "out", "--fault", fault]).output().unwrap();

@@ -1,7 +1,8 @@
 //! Strikes the nodes of a run, each fault at its time.
 
 use super::{
-    fault::{Fault, Kind, Target},
+    blackout::{Grid, Power},
+    fault::{Fault, Group, Kind, Target},
     impairment::{Conditions, Reach},
     node::{ORDERS_CHANGED, ORDERS_VARIABLE, Orders},
 };
@@ -10,6 +11,8 @@ use bulkhead_harness::{
     local::{Launcher, LocalCluster, Node},
     run::{Director, Scene},
 };
+use bulkhead_host::Host;
+use bulkhead_primitives::OperatorId;
 use futures::{
     FutureExt,
     future::{LocalBoxFuture, try_join_all},
@@ -36,10 +39,30 @@ pub struct Saboteur {
     folder: TempDir,
     /// By its place among the faults, the victims of each that has struck. None, once it is over.
     struck: Mutex<BTreeMap<usize, Vec<Node>>>,
+    power: Mutex<Power>,
+    /// The bidders' view of it. They run in this process.
+    grid: Grid,
 }
 
 fn local(scene: &Scene) -> Result<&LocalCluster> {
     scene.local.as_deref().context("faults need a cluster that the run starts itself")
+}
+
+fn members(cluster: &LocalCluster, group: Group) -> Result<Vec<Node>> {
+    let exists = |operator: OperatorId| operator.index() < cluster.cluster().operators.len();
+    ensure!(
+        group == Group::ALL || group.members().all(exists),
+        "the cluster lacks an operator of a fault's list"
+    );
+    Ok(cluster.nodes().into_iter().filter(|node| group.contains(node.operator)).collect())
+}
+
+fn operators_of(nodes: &[Node]) -> Group {
+    let mut group = Group::default();
+    for node in nodes {
+        group.insert(node.operator);
+    }
+    group
 }
 
 fn file_name(node: Node) -> String {
@@ -48,8 +71,15 @@ fn file_name(node: Node) -> String {
 
 impl Saboteur {
     pub fn new(faults: Vec<Fault>, conditions: Conditions) -> Result<Self> {
-        let saboteur = Self { faults, conditions, folder: TempDir::new()?, struck: Mutex::default() };
-        saboteur.write("all", &Orders { conditions, cheats: Vec::new() })?;
+        let saboteur = Self {
+            faults,
+            conditions,
+            folder: TempDir::new()?,
+            struck: Mutex::default(),
+            power: Mutex::default(),
+            grid: Grid::default(),
+        };
+        saboteur.write("all", &Orders { conditions, ..Orders::default() })?;
         Ok(saboteur)
     }
 
@@ -87,6 +117,7 @@ impl Saboteur {
 
     async fn victims(&self, scene: &Scene, target: Target) -> Result<Vec<Node>> {
         let (operator, worker) = match target {
+            Target::Group(group) => return members(local(scene)?, group),
             Target::Operator(operator) => (operator, None),
             Target::Worker(operator, worker) => (operator, Some(worker)),
             Target::Leader => (scene.admin.agreed(|status| status.leader).await, None),
@@ -102,6 +133,14 @@ impl Saboteur {
         let victims = self.victims(scene, target).await?;
         tracing::info!(fault = ?kind, operator = victims[0].operator.0, at = scene.host.now().unix_micros, "strikes");
         self.struck.lock().insert(place, victims.clone());
+        if kind == Kind::Blackout {
+            for operator in operators_of(&victims).members() {
+                self.power.lock().cuts[operator.index()] += 1;
+            }
+            // The others must know before the victims' sockets close.
+            self.announce_power(cluster, &victims)?;
+            scene.host.sleep(TIME_TO_OBEY).await;
+        }
         self.enforce(cluster, &victims)?;
         for &node in &victims {
             if matches!(kind, Kind::Wipe | Kind::Rollback) {
@@ -114,11 +153,23 @@ impl Saboteur {
         Ok(())
     }
 
+    /// Tells the bidders, and every node but these, who has power now.
+    fn announce_power(&self, cluster: &LocalCluster, victims: &[Node]) -> Result<()> {
+        let mut dark = cluster.nodes();
+        dark.retain(|node| self.holding(*node).iter().any(|fault| fault.kind == Kind::Blackout));
+        self.power.lock().dark = operators_of(&dark);
+        self.grid.set(*self.power.lock());
+        let mut others = cluster.nodes();
+        others.retain(|node| !victims.contains(node));
+        self.enforce(cluster, &others)
+    }
+
     /// Puts nodes in the state that follows from all the faults that hold them now.
     fn enforce(&self, cluster: &LocalCluster, nodes: &[Node]) -> Result<()> {
         let holds = |node, kinds: &[Kind]| self.holding(node).iter().any(|fault| kinds.contains(&fault.kind));
-        let (dead, living): (Vec<_>, Vec<_>) =
-            nodes.iter().partition(|node| holds(**node, &[Kind::Kill, Kind::Wipe, Kind::Rollback]));
+        let (dead, living): (Vec<_>, Vec<_>) = nodes
+            .iter()
+            .partition(|node| holds(**node, &[Kind::Kill, Kind::Blackout, Kind::Wipe, Kind::Rollback]));
         cluster.kill(&dead);
         for node in living {
             self.write(&file_name(node), &self.orders(node))?;
@@ -148,10 +199,19 @@ impl Saboteur {
                 Kind::Isolate => conditions.isolated = conditions.isolated.max(reach),
                 Kind::Slow => conditions.slow = conditions.slow.max(reach),
                 Kind::Cheat(cheat) => cheats.push(cheat),
-                Kind::Kill | Kind::Pause | Kind::Wipe | Kind::Rollback => {}
+                Kind::Kill | Kind::Blackout | Kind::Partition | Kind::Pause | Kind::Wipe | Kind::Rollback => {
+                }
             }
         }
-        Orders { conditions, cheats }
+        for (place, victims) in &*self.struck.lock() {
+            if self.faults[*place].kind == Kind::Partition && victims.contains(&node) {
+                let side = operators_of(victims);
+                for operator in Group::ALL.members().filter(|operator| !side.contains(*operator)) {
+                    conditions.beyond.insert(operator);
+                }
+            }
+        }
+        Orders { conditions, power: *self.power.lock(), cheats }
     }
 
     fn backup_of(&self, place: usize, node: Node) -> PathBuf {
@@ -192,6 +252,9 @@ impl Saboteur {
         host.sleep(span).await;
         tracing::info!(fault = ?kind, ?target, at = host.now().unix_micros, "ends");
         let victims = self.struck.lock().insert(place, Vec::new()).unwrap_or_default();
+        if kind == Kind::Blackout {
+            self.announce_power(local(scene)?, &victims)?;
+        }
         self.enforce(local(scene)?, &victims)
     }
 }
@@ -213,6 +276,13 @@ impl Director for Saboteur {
             Ok(())
         }
         .boxed_local()
+    }
+
+    fn bidder_host(&self, scene: &Scene, host: Host) -> Host {
+        if self.faults.iter().any(|fault| fault.kind == Kind::Blackout) {
+            return self.grid.wrap(&host, scene.admin.cluster().keys());
+        }
+        host
     }
 
     fn alongside<'a>(&'a self, scene: &'a Scene) -> LocalBoxFuture<'a, Result<()>> {

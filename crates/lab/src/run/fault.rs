@@ -2,7 +2,8 @@
 
 use crate::cheaters::Cheat;
 use anyhow::{Context, Error, Result, bail, ensure};
-use bulkhead_primitives::{OperatorId, Time};
+use bulkhead_primitives::{Committee, OperatorId, Time};
+use serde::{Deserialize, Serialize};
 use std::{str::FromStr, time::Duration};
 
 /// How long an operator that has lost its disk stays away, unless the fault says.
@@ -23,6 +24,9 @@ pub enum Kind {
     Kill,
     Pause,
     Isolate,
+    Partition,
+    /// A power cut that closes no connection.
+    Blackout,
     Slow,
     Wipe,
     Rollback,
@@ -32,9 +36,45 @@ pub enum Kind {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Target {
     Operator(OperatorId),
+    Group(Group),
     Worker(OperatorId, u16),
     /// Whoever is to make the log's next block when the fault strikes.
     Leader,
+}
+
+/// Some operators, one bit for each.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Group(u8);
+
+impl Group {
+    /// Of a committee of any size.
+    pub const ALL: Self = Self(u8::MAX);
+
+    pub fn contains(self, operator: OperatorId) -> bool {
+        self.0 >> operator.0 & 1 == 1
+    }
+
+    pub fn insert(&mut self, operator: OperatorId) {
+        self.0 |= 1 << operator.0;
+    }
+
+    pub fn members(self) -> impl Iterator<Item = OperatorId> {
+        (0..8).map(OperatorId).filter(move |operator| self.contains(*operator))
+    }
+}
+
+impl FromStr for Group {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let mut group = Self::default();
+        for number in text.split(',') {
+            let operator = OperatorId(number.parse()?);
+            ensure!(Committee::Seven.contains(operator), "no cluster has an operator {number}");
+            group.insert(operator);
+        }
+        Ok(group)
+    }
 }
 
 impl Fault {
@@ -50,6 +90,8 @@ impl Kind {
             ("kill", Self::Kill),
             ("pause", Self::Pause),
             ("isolate", Self::Isolate),
+            ("partition", Self::Partition),
+            ("blackout", Self::Blackout),
             ("slow", Self::Slow),
             ("wipe", Self::Wipe),
             ("rollback", Self::Rollback),
@@ -68,6 +110,8 @@ impl FromStr for Target {
     fn from_str(text: &str) -> Result<Self> {
         Ok(match text.split_once('.') {
             None if text == "leader" => Self::Leader,
+            None if text == "all" => Self::Group(Group::ALL),
+            None if text.contains(',') => Self::Group(text.parse()?),
             None => Self::Operator(OperatorId(text.parse()?)),
             Some((operator, worker)) => Self::Worker(OperatorId(operator.parse()?), worker.parse()?),
         })
@@ -88,9 +132,14 @@ impl FromStr for Fault {
         ensure!(start_s.is_none_or(f64::is_finite), "SECONDS must be a number");
         let span = span.flatten().map(|span| anyhow::Ok(Duration::try_from_secs_f64(span.parse()?)?));
         let span = span.transpose().context("DURATION must be a number of seconds")?;
+        let target = target.parse().context(
+            "OPERATOR is a number, `leader`, `all`, a list like `0,1,2`, or like `3.1` for a worker",
+        )?;
+        let is_worker = matches!(target, Target::Worker(..));
+        ensure!(!(is_worker && kind == Kind::Blackout), "a blackout strikes whole operators");
         Ok(Self {
             kind,
-            target: target.parse().context("OPERATOR is a number, `leader`, or like `3.1` for a worker")?,
+            target,
             start_s,
             span: span.or(matches!(kind, Kind::Wipe | Kind::Rollback).then_some(TIME_TO_REPLACE_A_DISK)),
         })
@@ -120,7 +169,18 @@ mod tests {
 
     #[test]
     fn nonsense_is_refused() {
-        for text in ["kill", "maim:1", "kill:x", "kill:1@", "kill:1@nan", "kill:1@0+-1", "kill:1.2.3"] {
+        for text in [
+            "kill",
+            "maim:1",
+            "kill:x",
+            "kill:1@",
+            "kill:1@nan",
+            "kill:1@0+-1",
+            "kill:1.2.3",
+            "partition:1,9",
+            "partition:1,",
+            "blackout:1.0",
+        ] {
             assert!(text.parse::<Fault>().is_err(), "{text}");
         }
     }

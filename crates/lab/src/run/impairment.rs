@@ -1,5 +1,6 @@
 //! A network that is slow, narrow or cut off, over one that is not.
 
+use super::fault::Group;
 use crate::intercept::{Door, Identity, Peer};
 use bulkhead_host::{
     Host, LinkKind,
@@ -38,6 +39,8 @@ pub enum Reach {
 #[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub struct Conditions {
     pub isolated: Reach,
+    /// The operators on the other side of a partition.
+    pub beyond: Group,
     pub slow: Reach,
     /// One way, to other operators.
     pub delay: Duration,
@@ -119,7 +122,9 @@ impl Route {
 
     /// A cut swallows frames without a sign. A connection that has lost any breaks once the cut is over.
     fn carries(&self) -> io::Result<bool> {
-        if self.is_within(self.shared.conditions.lock().isolated) {
+        let Conditions { isolated, beyond, .. } = *self.shared.conditions.lock();
+        let is_beyond = matches!(self.peer, Peer::Operator(operator) if beyond.contains(operator));
+        if self.is_within(isolated) || is_beyond {
             self.damaged.store(true, Relaxed);
             return Ok(false);
         }

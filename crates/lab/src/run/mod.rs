@@ -3,6 +3,7 @@
 //! Killing, pausing and swapping disks are done to the processes from outside. For the rest, each node is
 //! this very program, running the product's own code on a host whose network has been wrapped.
 
+mod blackout;
 mod director;
 mod fault;
 mod impairment;
@@ -36,7 +37,7 @@ pub struct Arguments {
 
 fn fault_help() -> String {
     format!(
-        "KIND is one of {}. OPERATOR is a number from 0, or `leader`, or `3.1` for one worker. SECONDS count from \
+        "KIND is one of {}. OPERATOR is a number from 0, or `leader`, `all`, a list like `0,1,2`, or `3.1` for one worker. SECONDS count from \
          the first round's close, and may be negative with --window; without them the fault strikes at the end \
          of the ceremony. Without a DURATION it lasts, but for wipe and rollback, which come back after 5 s",
         Kind::names()

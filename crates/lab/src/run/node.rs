@@ -2,7 +2,10 @@
 //!
 //! The director writes each node's [`Orders`] to a file, and signals the node when they change.
 
-use super::impairment::{Conditions, Impairment};
+use super::{
+    blackout::{Grid, Power},
+    impairment::{Conditions, Impairment},
+};
 use crate::{
     cheaters::Cheat,
     intercept::{Identity, Interceptor},
@@ -25,6 +28,7 @@ const DISOBEDIENCE: &str = "a node that cannot follow its orders would make the 
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Orders {
     pub conditions: Conditions,
+    pub power: Power,
     pub cheats: Vec<Cheat>,
 }
 
@@ -39,13 +43,16 @@ pub fn obedient(is_worker: bool) -> impl FnOnce(Host, &SecretKey, &Operator) -> 
 }
 
 fn obey(host: &Host, identity: Identity, orders: PathBuf) -> Result<Host> {
-    let (impairment, impaired) = Impairment::wrap(host, identity.clone());
+    let grid = Grid::default();
+    let wired = grid.wrap(host, identity.cluster.keys());
+    let (impairment, impaired) = Impairment::wrap(&wired, identity.clone());
     let (interceptor, obedient) =
         Interceptor::wrap(&impaired, identity).context("the key is no operator's")?;
     let mut cheating = Vec::new();
     let mut read = move || {
-        let Orders { conditions, cheats } = serde_json::from_slice(&std::fs::read(&orders)?)?;
+        let Orders { conditions, power, cheats } = serde_json::from_slice(&std::fs::read(&orders)?)?;
         impairment.set(conditions);
+        grid.set(power);
         if cheats != cheating {
             interceptor.set_meddlers(cheats.iter().map(|cheat| cheat.meddler()).collect());
             cheating = cheats;
