@@ -1,7 +1,7 @@
 //! A bidder that is away while the operators renew their seeds and erase the old ones.
 
 use crate::{exchange::*, set_reserves, test, test_with, won};
-use bulkhead_client::{Ending, Error, Fate, Focus};
+use bulkhead_client::{Ending, Error, Fate, Focus, Order};
 use bulkhead_primitives::{Epoch, Window};
 use bulkhead_protocol::{admin::Request, bidder::Reply, operator::Policy};
 use serde_json::json;
@@ -74,5 +74,53 @@ fn public_results_wait_for_no_keys() {
         let shipper = exchange.client_hearing(SHIPPER, no_keys).await;
         let results = exchange.results(&shipper).await;
         assert_eq!(results[0], (0, json!([{"winner": null}, null])));
+    });
+}
+
+/// Every round pays a growing royalty to the latest winner, also when nobody bids.
+const ROYALTY: &str = "
+    committee 7 tolerating 2;
+    family Carrier;
+    family Shipper;
+
+    program royalty(shipper: Shipper, miles: u16) {
+        state per shipper;
+        state holder: party? {read: all, trust: all} = None;
+        state royalty: u32 {read: nobody, trust: all} = 0;
+        input offers: [u32] from Carrier {read: sender, trust: sender};
+
+        let best = (endorse offers to {trust: all}).max_by(|offer| offer.value);
+        let bidder = declassify best.map(|best| best.sender) to {read: all};
+        royalty +|= best.map(|best| best.value).or(1);
+        if bidder.is_some() {
+            holder = bidder;
+        }
+        if let Some(owner) = holder {
+            output paid to owner = declassify royalty to {read: owner};
+        }
+    }
+";
+
+#[test]
+fn a_bid_that_pays_out_in_an_epoch_that_its_bidder_never_saw_is_still_read() {
+    let auctions = vec![vec![SHIPPER.to_word(), 100]];
+    let setup = Setup { source: ROYALTY, auctions: auctions.clone(), ..quick_to_erase() };
+    test_with(setup, |exchange| async move {
+        let before = exchange.client(CARRIER).await;
+        assert_eq!(
+            send(&before, Order { input: 0, value: Some(json!(700)), ..offer(0, 0) }).await,
+            Fate::Saved
+        );
+        exchange.machine(CARRIER).crash();
+        drop(before);
+
+        exchange.admin.list(0, 2, 0, auctions).await.unwrap();
+        erase(&exchange, 1, 0).await;
+        erase(&exchange, 2, 3).await;
+
+        let after = exchange.client(CARRIER).await;
+        let published = after.results(Window { round: 2, ..WINDOW }, &Focus::OWN).await.unwrap();
+        let Ending::Result { private, .. } = &published.results[0].ending else { panic!("it was aborted") };
+        assert_eq!(json!(private), json!({"paid": 701}));
     });
 }
