@@ -61,6 +61,9 @@ If you read only five, read 01, 21, 33, 40 and 71.
 | [62](62-a-cluster-on-one-machine.md) | A cluster on one machine, its record, and its load |
 | [63](63-a-worker-that-stays-behind.md) | A worker that falls behind, and stays there |
 | [85](85-the-bidders-agent.md) | The bidder's agent and its page |
+| [111](111-keys-that-outlive-the-seeds.md) | Keys that outlive the seeds |
+| [112](112-results-in-pages.md) | Results in pages |
+| [113](113-a-power-cut-that-nobody-hears.md) | A power cut that nobody hears |
 
 | | breaking the cluster |
 | --- | --- |

@@ -155,8 +155,8 @@ impl Client {
 
     /// Fetched once an epoch, and kept on disk for good. `None` if a quorum say that the epoch's seeds are gone.
     pub(crate) async fn pad_keys(&self, epoch: Epoch) -> Option<Arc<PadKeys>> {
-        if let Some(keys) = self.0.pad_keys.lock().get(&epoch) {
-            return Some(keys.clone());
+        if let Some(keys) = self.kept_pad_keys(epoch) {
+            return Some(keys);
         }
         let (committee, host) = (self.committee(), &self.0.host);
         let give_up = host.now() + PATIENCE;
@@ -178,9 +178,13 @@ impl Client {
         Some(keys)
     }
 
+    pub(crate) fn kept_pad_keys(&self, epoch: Epoch) -> Option<Arc<PadKeys>> {
+        self.0.pad_keys.lock().get(&epoch).cloned()
+    }
+
     /// The keys are on their way to the disk before anyone can use them. So they get there ahead of any sheet
     /// under them, and whoever has a saved bid can still decrypt its results when the seeds are long gone.
-    fn keep_pad_keys(&self, epoch: Epoch, keys: &Arc<PadKeys>) {
+    pub(crate) fn keep_pad_keys(&self, epoch: Epoch, keys: &Arc<PadKeys>) {
         if let Entry::Vacant(entry) = self.0.pad_keys.lock().entry(epoch) {
             self.0.scribe.send(Errand::PadKeys(epoch, keys.clone())).ok();
             entry.insert(keys.clone());

@@ -5,7 +5,7 @@ use bulkhead_engine::Seat;
 use bulkhead_host::Task;
 use bulkhead_primitives::{Certificate, Epoch, OperatorId, Outcome, Window};
 use bulkhead_protocol::results::{AuctionResult, Excerpt, Head};
-use bulkhead_sharing::PadKeys;
+use bulkhead_sharing::{PadKeys, envelope};
 use futures::{
     FutureExt,
     future::{Shared, try_join_all},
@@ -20,6 +20,7 @@ const CHUNK: usize = 128;
 pub(crate) struct Opener {
     pub client: Client,
     window: Window,
+    epoch: Epoch,
     /// They are fetched at once, but only a private output waits for them.
     pad_keys: Shared<Task<Option<Arc<PadKeys>>>>,
     /// The head whose signatures have been checked.
@@ -30,7 +31,7 @@ impl Opener {
     pub fn new(client: Client, window: Window, epoch: Epoch) -> Self {
         let asker = client.clone();
         let pad_keys = client.0.host.spawn(async move { asker.pad_keys(epoch).await }).shared();
-        Self { client, window, pad_keys, head: Mutex::new(None) }
+        Self { client, window, epoch, pad_keys, head: Mutex::new(None) }
     }
 
     pub fn head(&self) -> Option<Certificate<Head>> {
@@ -66,7 +67,7 @@ impl Opener {
     /// The results must have been verified.
     pub async fn open_all(self: &Arc<Self>, mut results: Vec<AuctionResult>) -> Result<Vec<Opened>, Error> {
         let needs_keys = results.iter().any(|result| self.own_ciphertext(result).is_some());
-        let pad_keys = if needs_keys { self.pad_keys.clone().await } else { None };
+        let pad_keys = if needs_keys { self.pad_keys(&results).await } else { None };
         let job = |results: Vec<AuctionResult>| {
             let opener = self.clone();
             let pad_keys = pad_keys.clone();
@@ -85,6 +86,24 @@ impl Opener {
         Ok(try_join_all(tasks).await?.into_iter().flatten().collect())
     }
 
+    /// From our disk, from an envelope in these certified results, or else from the operators.
+    async fn pad_keys(&self, results: &[AuctionResult]) -> Option<Arc<PadKeys>> {
+        let client = &self.client;
+        if let Some(keys) = client.kept_pad_keys(self.epoch) {
+            return Some(keys);
+        }
+        let mut envelopes = results.iter().flat_map(|result| &result.envelopes);
+        if let Some((_, bytes)) = envelopes.find(|(owner, _)| *owner == client.party())
+            && let Some(keys) = envelope::open(client.committee(), &client.0.key, bytes)
+        {
+            tracing::info!(path = "keys-from-envelope", window = %self.window, "took pad keys from the results");
+            let keys = Arc::new(keys);
+            client.keep_pad_keys(self.epoch, &keys);
+            return Some(keys);
+        }
+        self.pad_keys.clone().await
+    }
+
     fn own_ciphertext<'a>(&self, result: &'a AuctionResult) -> Option<&'a Vec<u8>> {
         let Outcome::Result { private, .. } = &result.outcome else { return None };
         let (_, ciphertext) = private.iter().find(|(recipient, _)| *recipient == self.client.party())?;
@@ -94,7 +113,7 @@ impl Opener {
     fn open(&self, result: AuctionResult, pad_keys: Option<&PadKeys>) -> Result<Opened, Error> {
         let ciphertext = self.own_ciphertext(&result).cloned();
         let is_unreadable = ciphertext.is_some() && pad_keys.is_none();
-        let AuctionResult { auction, parameters, outcome, named } = result;
+        let AuctionResult { auction, parameters, outcome, named, .. } = result;
         let mut private = None;
         if let Some(mut bytes) = ciphertext
             && let Some(pad_keys) = pad_keys

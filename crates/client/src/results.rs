@@ -14,7 +14,7 @@ use crate::{
     download::Download,
     opener::Opener,
 };
-use bulkhead_primitives::{AuctionId, Certificate, Digest, OperatorId, Party, Shard, Window};
+use bulkhead_primitives::{AuctionId, Certificate, Digest, Epoch, OperatorId, Party, Shard, Window};
 use bulkhead_protocol::{
     bidder::{Interest, Reply, Request},
     results::{Cleared, Excerpt, Head},
@@ -96,6 +96,15 @@ impl Client {
     /// look at [`Opened::is_unreadable`], or it will take a lost award for none.
     pub async fn readable_results(&self, window: Window, focus: &Focus) -> Result<Published, Error> {
         let (epoch, _) = self.listing(window.round, &[]).await;
+        let published = self.gather(window, epoch, focus).await?;
+        if published.check_readable().is_err() && self.kept_pad_keys(epoch).is_some() {
+            // The keys came in an envelope, later than some page that needed them.
+            return self.gather(window, epoch, focus).await;
+        }
+        Ok(published)
+    }
+
+    async fn gather(&self, window: Window, epoch: Epoch, focus: &Focus) -> Result<Published, Error> {
         let opener = Arc::new(Opener::new(self.clone(), window, epoch));
         let mut indices = focus.shards.clone().unwrap_or_else(|| (0..self.program().shards).collect());
         if indices.is_empty() {

@@ -4,6 +4,7 @@
 
 pub mod codec;
 mod digest;
+pub mod encryption;
 mod keys;
 pub mod merkle;
 mod names;

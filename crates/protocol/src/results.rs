@@ -7,6 +7,7 @@
 use bulkhead_primitives::{
     AuctionId, Certificate, Digest, Outcome, Party, Roster, Shard, Statement, Window, merkle,
 };
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,6 +17,9 @@ pub struct AuctionResult {
     pub outcome: Outcome,
     /// The bidders who provably cheated in this auction, in bidder order.
     pub named: Vec<Party>,
+    /// This epoch's pad keys for recipients that may never have fetched them, each encrypted to its owner. Such a
+    /// recipient has one in at least one of its results in the shard.
+    pub envelopes: Vec<(Party, Bytes)>,
 }
 
 impl AuctionResult {
@@ -26,11 +30,12 @@ impl AuctionResult {
     /// At least what the whole of it takes on the wire.
     pub fn size_bytes(&self) -> u64 {
         // A number, a length or a party takes at most ten bytes.
-        let mut numbers = 6 + self.parameters.len() + self.named.len();
+        let mut numbers = 7 + self.parameters.len() + self.named.len() + 2 * self.envelopes.len();
         if let Outcome::Result { private, .. } = &self.outcome {
             numbers += 2 * private.len();
         }
-        (10 * numbers + self.weight_bytes()) as u64
+        let envelope_bytes: usize = self.envelopes.iter().map(|(_, envelope)| envelope.len()).sum();
+        (10 * numbers + self.weight_bytes() + envelope_bytes) as u64
     }
 
     /// Roughly what its outputs take on the wire.

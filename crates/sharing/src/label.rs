@@ -13,6 +13,7 @@ pub(crate) enum Label {
     Random { shard: Shard, stream: u8 },
     Triples { block: BlockName },
     ProofMasks { block: BlockName, prover: OperatorId },
+    EnvelopeCoins { deployment: DeploymentId, party: Party },
 }
 
 /// Names one stream under a party's pad keys.

@@ -7,6 +7,7 @@
 //! | --- | --- |
 //! | `seeds` | shares of pseudorandom bits, with no message |
 //! | `pads` | ciphertexts that turn into shares, and back |
+//! | [`envelope`] | a party's pad keys, encrypted so that only it can read them |
 //! | [`triples`] | what an AND consumes, and the AND itself |
 //! | [`proof`] | how an operator shows that its part of a block of triples is right |
 //! | [`opening`] | revealing bits although some senders lie |
@@ -23,6 +24,7 @@ compile_error!("bit planes go on the wire as they lie in memory, which is taken 
 
 mod clear;
 mod coalition;
+pub mod envelope;
 mod evidence;
 mod excerpt;
 mod field;

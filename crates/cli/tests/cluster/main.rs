@@ -3,6 +3,7 @@
 
 mod agent;
 mod audit;
+mod away;
 mod bad_requests;
 mod documents;
 mod floods;

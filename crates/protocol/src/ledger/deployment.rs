@@ -42,6 +42,8 @@ pub struct Admission {
     pub key: PublicKey,
     pub quota_bytes: u64,
     pub slots: u16,
+    /// The earliest window that was not yet agreed when the party was admitted.
+    pub since: Window,
     /// Set once the party is revoked: the first round in which its sheets are invalid.
     pub until_round: Option<u64>,
 }
@@ -194,8 +196,10 @@ impl Deployment {
     pub(super) fn admit(&mut self, bidders: &[Bidder]) {
         for Bidder { party, key, quota_bytes, slots } in bidders.iter().cloned() {
             Arc::make_mut(&mut self.parties).insert(key.to_bytes(), party);
-            Arc::make_mut(&mut self.admissions)
-                .insert(party, Admission { key, quota_bytes, slots, until_round: None });
+            Arc::make_mut(&mut self.admissions).insert(
+                party,
+                Admission { key, quota_bytes, slots, since: self.first_open, until_round: None },
+            );
         }
     }
 

@@ -5,6 +5,7 @@
 use super::{
     Post,
     desk::Handover,
+    envelopes::Envelopes,
     lasting, pool,
     results::{Audience, Results},
     table::{BATCH_BYTES, Lot, Table},
@@ -148,6 +149,7 @@ async fn evaluate(
             return pending().await;
         }
     };
+    let envelopes = Envelopes::new(post, &agreed).await;
     let agreed_set = agreed_set_digest(&agreed.seals);
     let inputs = Digest::of("inputs", &(post.program.hash, agreed_set));
     let Some(streams) = computation.evaluate(inputs, pads, carry_pads) else { return pending().await };
@@ -160,7 +162,14 @@ async fn evaluate(
     let last = streams.len() - 1;
     let start = |(place, (stream, lots))| {
         let dormant = dormant.take_if(|_| place == last).unwrap_or_default();
-        worker.host.spawn_heavy(run_stream(post.engine.clone(), live.window, stream, lots, dormant))
+        worker.host.spawn_heavy(run_stream(
+            post.engine.clone(),
+            live.window,
+            stream,
+            lots,
+            dormant,
+            envelopes.clone(),
+        ))
     };
     // Streams start in order everywhere. So operators that run fewer at once still meet in the first that is left.
     let at_once = (memory_bytes / 4 / BATCH_BYTES).max(1) as usize;
@@ -251,6 +260,7 @@ async fn run_stream(
     mut stream: Stream,
     lots: Vec<Lot>,
     dormant: Vec<Dormant>,
+    envelopes: Option<Arc<Envelopes>>,
 ) -> Result<Part, bulkhead_engine::Error> {
     let mut part = Part::default();
     for lot in lots {
@@ -265,6 +275,7 @@ async fn run_stream(
                 parameters: auction.parameters,
                 outcome: cleared.outcome,
                 named,
+                envelopes: Vec::new(),
             };
             part.leaves.push(result.digest());
             part.results.push(result);
@@ -272,6 +283,9 @@ async fn run_stream(
         }
     }
     part.carry.extend(engine.pass_on(&dormant, &mut stream).await?.into_iter().map(Bytes::from));
+    if let Some(envelopes) = envelopes {
+        envelopes.enclose(&mut part.results, &mut part.leaves, &mut stream).await;
+    }
     part.and_gates = stream.and_gates();
     Ok(part)
 }

@@ -10,6 +10,7 @@ mod carry_transfer;
 mod checks;
 mod clearing;
 mod desk;
+mod envelopes;
 mod inheritance;
 mod lasting;
 mod librarian;

@@ -1,0 +1,83 @@
+//! Putting pad keys into the results, for recipients that may be away until the seeds are erased.
+//!
+//! Whoever has a sheet in a round has that round's pad keys on its disk. But lasting state can name a party in a
+//! later round and a later epoch, for a bid that it made long before. So in a program with state, a recipient
+//! that has no sheet here gets an [`envelope`], which is certified and kept with the results. Other programs,
+//! and windows in which every recipient has bid, pay nothing.
+
+use super::Post;
+use crate::view::View;
+use bulkhead_intake::AgreedSet;
+use bulkhead_joint::Stream;
+use bulkhead_primitives::{Digest, Outcome, Party, PublicKey, Window};
+use bulkhead_protocol::results::AuctionResult;
+use bulkhead_sharing::{Joint, Seeds, Shares, envelope};
+use std::{collections::BTreeSet, sync::Arc};
+
+pub struct Envelopes {
+    window: Window,
+    seeds: Arc<Seeds>,
+    /// It has seen the window agreed.
+    view: Arc<View>,
+    bidders: BTreeSet<Party>,
+}
+
+impl Envelopes {
+    /// `None` for a program in which no bid can have an effect beyond its own round.
+    pub async fn new(post: &Post, agreed: &AgreedSet) -> Option<Arc<Self>> {
+        if post.engine.program().state.is_empty() {
+            return None;
+        }
+        let window = agreed.shard.window;
+        let mut view = post.worker.view();
+        while view.deployment(window.deployment).first_open() <= window {
+            view = post.worker.view_after(&view).await;
+        }
+        let seeds = post.worker.view.find(|view| view.seeds_of(window)).await;
+        let bidders = agreed.sheets.iter().map(|(_, sheet)| sheet.header.party).collect();
+        Some(Arc::new(Self { window, seeds, view, bidders }))
+    }
+
+    /// Adds each such recipient's envelope to the first of its results, and hashes that result again.
+    pub async fn enclose(&self, results: &mut [AuctionResult], leaves: &mut [Digest], stream: &mut Stream) {
+        let mut served = BTreeSet::new();
+        let mut addressed = Vec::new();
+        let mut shares = Shares::zero(0);
+        for (index, result) in results.iter().enumerate() {
+            let Outcome::Result { private, .. } = &result.outcome else { continue };
+            for (party, _) in private {
+                if self.bidders.contains(party) || !served.insert(*party) {
+                    continue;
+                }
+                if let Some(identity) = self.identity(*party) {
+                    envelope::share(&self.seeds, self.window.deployment, *party, identity, &mut shares);
+                    addressed.push((index, *party));
+                }
+            }
+        }
+        if addressed.is_empty() {
+            return;
+        }
+
+        let opened = stream.open(&shares).await;
+        let envelopes = opened.chunks(envelope::words(self.seeds.committee()));
+        for ((index, party), words) in addressed.iter().zip(envelopes) {
+            let bytes = words.iter().flat_map(|word| word.to_le_bytes()).collect();
+            results[*index].envelopes.push((*party, bytes));
+        }
+        for same_result in addressed.chunk_by(|one, other| one.0 == other.0) {
+            let (index, _) = same_result[0];
+            leaves[index] = results[index].digest();
+        }
+    }
+
+    fn identity(&self, party: Party) -> Option<&PublicKey> {
+        let admission = self.view.deployment(self.window.deployment).admission(party)?;
+        // Operators are at different points in the log, and must all open the same. They all know of exactly those
+        // admissions that came before the window was agreed.
+        if admission.since > self.window {
+            return None;
+        }
+        Some(&admission.key)
+    }
+}
