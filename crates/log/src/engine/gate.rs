@@ -6,8 +6,15 @@
 //! certificates that they may have gone into, and news of those certificates. Once it has voted, nothing
 //! passes until the [store](super::store) is flushed.
 //!
-//! This rests on the engine's voter writing a vote and then sending it, in one step, before it can see any
-//! certificate that includes the vote; and on every certificate passing through the voter on its way out.
+//! **The log's safety therefore rests on the order of steps inside the pinned Simplex**, which its interface
+//! does not promise:
+//!
+//! 1. Its voter writes a vote to the store before it sends it. Otherwise our flush would miss the vote.
+//! 2. It sends the vote before any certificate that includes it is sent or reported. Otherwise the signature
+//!    would pass here before we knew that a flush was due.
+//!
+//! If either changed, a node could forget a vote in a power cut and then contradict it. The test in `order`
+//! watches both. Read Simplex's voter again before raising the pin.
 
 use super::{Call, Store};
 use bulkhead_host::{DiskError, Host, Mesh};
@@ -30,7 +37,8 @@ pub(super) enum Output {
 #[derive(Clone)]
 pub(super) struct Gate {
     has_voted: Arc<AtomicBool>,
-    queue: mpsc::Sender<Output>,
+    /// Called in the engine's own task, at the moment that it lets something out.
+    outlet: Arc<dyn Fn(Output) + Send + Sync>,
 }
 
 impl Gate {
@@ -42,8 +50,8 @@ impl Gate {
         calls: mpsc::UnboundedSender<Call>,
     ) -> (Self, impl Future<Output = Result<(), DiskError>>) {
         let (queue, mut outputs) = mpsc::channel(QUEUE_MAX);
-        let has_voted = Arc::new(AtomicBool::new(false));
-        let gate = Self { has_voted: has_voted.clone(), queue };
+        let gate = Self::with_outlet(move |output| _ = queue.try_send(output));
+        let has_voted = gate.has_voted.clone();
         let keep = async move {
             loop {
                 let output = tokio::select! {
@@ -70,11 +78,15 @@ impl Gate {
         (gate, keep)
     }
 
+    pub fn with_outlet(outlet: impl Fn(Output) + Send + Sync + 'static) -> Self {
+        Self { has_voted: Arc::default(), outlet: Arc::new(outlet) }
+    }
+
     pub fn note_vote(&self) {
         self.has_voted.store(true, SeqCst);
     }
 
     pub fn pass(&self, output: Output) {
-        self.queue.try_send(output).ok();
+        (self.outlet)(output);
     }
 }

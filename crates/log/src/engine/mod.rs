@@ -3,6 +3,8 @@
 mod calls;
 mod clock;
 mod gate;
+#[cfg(test)]
+mod order;
 mod rules;
 mod store;
 mod wire;
@@ -59,15 +61,18 @@ fn page_cache() -> CacheRef {
 /// A running engine. Dropping it stops it.
 pub(crate) struct Engine {
     rules: Rules,
-    time: Arc<Dial>,
     view: Arc<AtomicU64>,
-    inlets: [wire::Inlet; 3],
     calls: mpsc::UnboundedReceiver<Call>,
     actors: Actors,
     gate: Task<Result<(), DiskError>>,
 }
 
-struct Actors(Handle<()>);
+/// Simplex's own tasks, and the ways into them.
+struct Actors {
+    time: Arc<Dial>,
+    inlets: [wire::Inlet; 3],
+    handle: Handle<()>,
+}
 
 impl Engine {
     /// Starts to vote above `tip`, which has this certificate unless it is the epoch's genesis.
@@ -81,51 +86,14 @@ impl Engine {
         certificate: Option<&Bytes>,
     ) -> Self {
         let (caller, calls) = mpsc::unbounded_channel();
-        let context = Context::new(&store.host());
+        let disk = store.host();
         let (gate, keeping) = Gate::new(host.clone(), store, mesh.clone(), caller.clone());
         let view = Arc::<AtomicU64>::default();
-        let caller = Caller { rules: rules.clone(), gate: gate.clone(), calls: caller, view: view.clone() };
+        let caller = Caller { rules: rules.clone(), gate, calls: caller, view: view.clone() };
         let floor = certificate.and_then(|certificate| rules.decode(certificate));
-        let config = simplex::Config {
-            scheme: rules.signer(key),
-            elector: rules.clone(),
-            blocker: caller.clone(),
-            automaton: caller.clone(),
-            relay: caller.clone(),
-            reporter: caller,
-            track_historical_votes: false,
-            strategy: Sequential,
-            partition: PARTITION.into(),
-            mailbox_size: NZUsize!(256),
-            epoch: rules.engine_epoch(),
-            floor: floor.map_or(Floor::Genesis(blake3::Digest(tip.digest.0)), Floor::Finalized),
-            replay_buffer: BUFFER_BYTES,
-            write_buffer: BUFFER_BYTES,
-            page_cache: page_cache(),
-            leader_timeout: TICK,
-            certification_timeout: 2 * TICK,
-            timeout_retry: TICK,
-            view_retention: ViewDelta::new(8),
-            // For a leader that gives up or proposes nonsense. Who is inactive we judge ourselves.
-            skip: SkipPolicy::Enabled { timeout: u32::MAX * TICK, budget: SkipBudget::Participants },
-            fetch_timeout: NZDuration!(2 * TICK),
-            fetch_retry_delay: TICK,
-            forward: ForwardPolicy::Disabled,
-        };
-        let time = Arc::<Dial>::default();
-        let runtime = Paced { inner: context.child("simplex"), time: time.clone() };
-        let [votes, certificates, resolver] = [Channel::Votes, Channel::Certificates, Channel::Resolver]
-            .map(|channel| wire::connect(rules, &gate, channel));
-        let handle = simplex::Engine::new(runtime, config).start(votes.1, certificates.1, resolver.1);
-        Self {
-            rules: rules.clone(),
-            time,
-            view,
-            inlets: [votes.0, certificates.0, resolver.0],
-            calls,
-            actors: Actors(handle),
-            gate: host.spawn(keeping),
-        }
+        let floor = floor.map_or(Floor::Genesis(blake3::Digest(tip.digest.0)), Floor::Finalized);
+        let actors = Actors::start(&disk, &caller, key, floor);
+        Self { rules: rules.clone(), view, calls, actors, gate: host.spawn(keeping) }
     }
 
     /// The engine is in this view or a later one. Its call to say so may come a flush later.
@@ -136,12 +104,12 @@ impl Engine {
     /// A tick that is meant for a view which the engine has left would time out the next one's leader.
     pub fn tick(&self, meant_for: View) {
         if self.view() <= meant_for {
-            self.time.advance(TICK);
+            self.actors.time.advance(TICK);
         }
     }
 
     pub fn hear(&self, from: OperatorId, channel: Channel, frame: Bytes) {
-        self.inlets[channel as usize].push(from, frame);
+        self.actors.inlets[channel as usize].push(from, frame);
     }
 
     /// Passes on a finalization that came to us while catching up.
@@ -157,7 +125,7 @@ impl Engine {
             biased;
             Some(call) = self.calls.recv() => Ok(call),
             outcome = &mut self.gate => Err(outcome.map_or_else(Error::from, |()| Error::Stopped)),
-            _ = &mut self.actors.0 => Err(Error::Stopped),
+            _ = &mut self.actors.handle => Err(Error::Stopped),
         }
     }
 
@@ -167,9 +135,47 @@ impl Engine {
     }
 }
 
+impl Actors {
+    fn start(disk: &Host, caller: &Caller, key: &SecretKey, floor: Floor<Scheme, Payload>) -> Self {
+        let rules = &caller.rules;
+        let config = simplex::Config {
+            scheme: rules.signer(key),
+            elector: rules.clone(),
+            blocker: caller.clone(),
+            automaton: caller.clone(),
+            relay: caller.clone(),
+            reporter: caller.clone(),
+            track_historical_votes: false,
+            strategy: Sequential,
+            partition: PARTITION.into(),
+            mailbox_size: NZUsize!(256),
+            epoch: rules.engine_epoch(),
+            floor,
+            replay_buffer: BUFFER_BYTES,
+            write_buffer: BUFFER_BYTES,
+            page_cache: page_cache(),
+            leader_timeout: TICK,
+            certification_timeout: 2 * TICK,
+            timeout_retry: TICK,
+            view_retention: ViewDelta::new(8),
+            // For a leader that gives up or proposes nonsense. Who is inactive we judge ourselves.
+            skip: SkipPolicy::Enabled { timeout: u32::MAX * TICK, budget: SkipBudget::Participants },
+            fetch_timeout: NZDuration!(2 * TICK),
+            fetch_retry_delay: TICK,
+            forward: ForwardPolicy::Disabled,
+        };
+        let time = Arc::<Dial>::default();
+        let runtime = Paced { inner: Context::new(disk).child("simplex"), time: time.clone() };
+        let [votes, certificates, resolver] = [Channel::Votes, Channel::Certificates, Channel::Resolver]
+            .map(|channel| wire::connect(rules, &caller.gate, channel));
+        let handle = simplex::Engine::new(runtime, config).start(votes.1, certificates.1, resolver.1);
+        Self { time, inlets: [votes.0, certificates.0, resolver.0], handle }
+    }
+}
+
 impl Drop for Actors {
     fn drop(&mut self) {
-        self.0.abort();
+        self.handle.abort();
     }
 }
 

@@ -116,6 +116,13 @@ impl Store {
         Host::new(Backends { disk: Arc::new(self.folder.clone()), ..self.host.backends().clone() })
     }
 
+    /// Whether the engine has written these bytes, so that the next flush would make them durable.
+    #[cfg(test)]
+    pub(super) fn holds(&self, bytes: &[u8]) -> bool {
+        let contents = self.folder.0.lock();
+        contents.files.values().any(|file| file.windows(bytes.len()).any(|window| window == bytes))
+    }
+
     pub(super) fn is_overgrown(&self) -> bool {
         self.folder.0.lock().change_bytes >= JOURNAL_BYTES_MAX
     }
