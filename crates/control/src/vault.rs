@@ -39,6 +39,8 @@ pub(crate) struct Contents {
     pub nonces: Vec<[u8; 16]>,
     /// This disk is known to have been empty or old, and the log has not recorded a new life since.
     pub rebuilding: bool,
+    /// When each of this operator's processes, by its address, last went on by the grace period.
+    pub grace_used: BTreeMap<String, u64>,
     pub layout: Layout,
     /// The shards that a worker has said it serves, or may have served without this disk hearing of it.
     pub served: BTreeSet<Post>,

@@ -112,6 +112,8 @@ pub struct Intake {
     outages: Outages,
     /// `None` once the operator may sign.
     recovery: Option<Recovery>,
+    /// Recovery ended on nothing better than the grace period.
+    took_grace: bool,
     next_commit: Commit,
     effects: Vec<Effect>,
     ticks: u64,
@@ -137,6 +139,7 @@ impl Intake {
             sealing: Sealing::default(),
             outages: Outages::default(),
             recovery: Recovery::after(start),
+            took_grace: false,
             next_commit: Commit::default(),
             effects: Vec::new(),
             ticks: 0,

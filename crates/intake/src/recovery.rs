@@ -18,6 +18,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 /// If a party is over its quota, we wait this long for the last peer, whose report lets us drop sheets.
 const LAST_PEER_TICKS: u64 = 10;
+const AFTER_GRACE: &str = "intake-after-grace";
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Start {
@@ -48,6 +49,11 @@ impl Recovery {
 impl Intake {
     pub fn is_recovering(&self) -> bool {
         self.recovery.is_some()
+    }
+
+    /// Whether we went on from a disk that nobody could vouch for.
+    pub fn took_grace(&self) -> bool {
+        self.took_grace
     }
 
     /// Takes over the journal of this operator's earlier lives, which were lived on another disk. The caller
@@ -136,6 +142,9 @@ impl Intake {
                 self.book.push(place, sheet);
             }
         }
+        // A disk that is known to be current needs no waiting, and is no risk.
+        let is_current = recovery.start == Start::Restarted { grace: Some(Duration::ZERO) };
+        self.took_grace = path == AFTER_GRACE && !is_current;
         self.stalled_ticks = 0;
         self.copies.journal(&mut self.next_commit);
         self.next_commit.effects.push(Effect::Recovered);
@@ -191,7 +200,7 @@ impl Intake {
             // Everybody has told us all that they have, so waiting could bring nothing more.
             Some("intake-from-everyone")
         } else if is_grace_over && !is_disk_old && whole + 1 >= committee.quorum() {
-            Some("intake-after-grace")
+            Some(AFTER_GRACE)
         } else {
             None
         }

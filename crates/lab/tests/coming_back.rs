@@ -231,3 +231,33 @@ fn a_bidder_that_comes_after_the_erasure_is_told_that_its_private_results_are_go
     stage(0, scenario, script).unwrap();
     assert!(matches!(outcome, Some(Err(Error::Expired(_)))), "{outcome:?}");
 }
+
+#[test]
+fn after_a_power_cut_the_status_names_workers_that_went_on_by_the_grace_period() {
+    let workload = Arbitrary { rounds: 8, auctions: 2, members: 2, ..Arbitrary::default() };
+    let scenario = Scenario::calm().deploying(LANE, |interface| workload.generate(interface)).unwrap();
+    let mut used = Vec::new();
+    let script = async |cluster: &Cluster| {
+        until(cluster, || !cluster.history.facts().fates.is_empty()).await;
+        for operator in 0..7 {
+            cluster.machine(&control(operator)).crash();
+            cluster.machine(&worker(operator, 0)).crash();
+        }
+        for operator in 0..5 {
+            cluster.boot(&control(operator));
+            cluster.boot(&worker(operator, 0));
+        }
+        until(cluster, || cluster.world.paths().contains_key("intake-after-grace")).await;
+        cluster.world.sleep(Duration::from_secs(2)).await;
+        for status in cluster.admin.statuses(Duration::from_millis(300)).await.into_values() {
+            used.extend(status.grace_used.into_iter().map(|(address, _)| address));
+        }
+        for operator in 5..7 {
+            cluster.boot(&control(operator));
+            cluster.boot(&worker(operator, 0));
+        }
+    };
+    stage(0, scenario, script).unwrap();
+    assert!(used.iter().any(|address| address.contains("worker")), "{used:?}");
+    assert!(used.iter().any(|address| address.contains("control")), "{used:?}");
+}

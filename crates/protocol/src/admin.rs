@@ -84,6 +84,11 @@ pub struct Status {
     /// operators known to approve.
     pub motions: Vec<(u64, Vec<OperatorId>)>,
     pub named: Vec<OperatorId>,
+    /// The grace period; `None` if it is turned off.
+    pub grace_ms: Option<u64>,
+    /// The address of each process that has ever gone on by the grace period, and when it last did, in
+    /// microseconds of Unix time.
+    pub grace_used: Vec<(String, u64)>,
     pub sent_bytes: u64,
 }
 

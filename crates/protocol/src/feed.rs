@@ -95,4 +95,6 @@ pub struct Counters {
     pub triples_ready: u64,
     /// How many are connected now.
     pub bidders: u64,
+    /// When a shard last went on by the grace period, in microseconds of Unix time.
+    pub grace_used: Option<u64>,
 }

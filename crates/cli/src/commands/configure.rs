@@ -36,10 +36,40 @@ pub struct Arguments {
     /// The memory that a worker has for one shard of one window
     #[arg(long, value_name = "MIB", default_value_t = Policy::default().memory_mib)]
     memory: u64,
+    /// Whether a restarted node may trust its own disk when the others cannot move without it
+    ///
+    /// `on` lets the cluster come back by itself after a power cut. The risk: a disk that was restored from a
+    /// backup may pass for current. That operator is then faulty without knowing it, and beside two cheaters
+    /// it can lose a saved bid, or fork the log and so reveal bids. `off` never takes that risk, but once three
+    /// operators have restarted together, the cluster waits until they turn it on. Each operator can change
+    /// this in its own file, and `bulkhead status` shows when it was used.
+    #[arg(long, value_enum, default_value_t = Grace::On)]
+    grace: Grace,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+enum Grace {
+    On,
+    Off,
+}
+
+impl Grace {
+    fn risk(self) -> &'static str {
+        match self {
+            Self::On => {
+                "the grace period is on: after a power cut, nodes trust their own disks. A disk restored from a \
+                 backup could then lose a saved bid or fork the log, so never restore one. See --grace in --help."
+            }
+            Self::Off => {
+                "the grace period is off: if three operators restart together, as in a power cut, the cluster \
+                 waits until they set `grace = true`. See --grace in --help."
+            }
+        }
+    }
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let Arguments { dir, operators, workers_per_host, port, keys, admins, cold, memory } = arguments;
+    let Arguments { dir, operators, workers_per_host, port, keys, admins, cold, memory, grace } = arguments;
     Committee::of_size(operators.len()).context("give --operator 7 times, or 4")?;
     let fits = |given: &[PublicKey]| [0, operators.len()].contains(&given.len());
     ensure!(fits(&keys) && fits(&admins), "give --key and --admin once for each operator, or not at all");
@@ -76,6 +106,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
             host.starts_with('[') || host == "localhost" || host.parse::<std::net::IpAddr>().is_ok();
         (!is_address).then(|| format!("0.0.0.0:{port}"))
     };
-    layout.write(&sites, Policy { cold, memory_mib: memory, ..Policy::default() }, listen)?;
+    let policy = Policy { cold, memory_mib: memory, grace: grace == Grace::On, ..Policy::default() };
+    layout.write(&sites, policy, listen)?;
+    eprintln!("note: {}", grace.risk());
     crate::print_line(commands.join("\n"))
 }

@@ -82,6 +82,9 @@ fn describe(status: &Status, now: Time) -> Vec<String> {
         .motions
         .iter()
         .for_each(|(serial, approvers)| line("motion", format!("{serial}, approved by {}", list(approvers))));
+    if status.genesis.is_some() {
+        line("grace", grace(status, now));
+    }
     if !status.named.is_empty() {
         line("NAMED", format!("the log holds evidence against {}", list(&status.named)));
     }
@@ -101,6 +104,20 @@ fn phase(status: &Status) -> String {
         Phase::CatchingUp => "voting, and fetching results or seeds".into(),
         Phase::Ready => "ready".into(),
     }
+}
+
+fn grace(status: &Status, now: Time) -> String {
+    let setting = match status.grace_ms {
+        Some(millis) => format!("on, after {millis} ms"),
+        None => "off".into(),
+    };
+    if status.grace_used.is_empty() {
+        return format!("{setting}; never used");
+    }
+    let uses = status.grace_used.iter().map(|&(ref address, unix_micros)| {
+        format!("{address} ({} s ago)", now.since(Time { unix_micros }).as_secs())
+    });
+    format!("{setting}; USED by {}, trusting a disk that nobody could vouch for", list(uses))
 }
 
 fn peer(peer: &PeerStatus) -> String {
@@ -144,4 +161,18 @@ fn worker(WorkerStatus { address, alive, draining, shards, serving, counters }: 
     format!(
         "{address}: serving {serving} of {shards} shards{draining}, {bidders} bidders, {triples} triples in the pool"
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn it_says_whether_the_grace_period_is_on_and_who_used_it_when() {
+        let now = Time { unix_micros: 100_000_000 };
+        assert_eq!(grace(&Status::default(), now), "off; never used");
+        let grace_used = vec![("a1:7000".into(), 40_000_000)];
+        let status = Status { grace_ms: Some(5000), grace_used, ..Status::default() };
+        assert!(grace(&status, now).starts_with("on, after 5000 ms; USED by a1:7000 (60 s ago)"));
+    }
 }

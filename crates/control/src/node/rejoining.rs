@@ -181,8 +181,18 @@ impl Node {
                 path = "control-grace",
                 "the log cannot move without us, so we trust our own disk"
             );
+            let address = self.seat.config.cluster.operators[self.seat.me.index()].control.clone();
+            self.note_grace(address, now.unix_micros).await?;
             self.rejoin.has_grace = true;
             self.vote_if_entitled();
+        }
+        Ok(())
+    }
+
+    /// The vault keeps this, so that `status` still shows it after the next restart.
+    pub(super) async fn note_grace(&mut self, address: String, unix_micros: u64) -> Result<(), Error> {
+        if self.vault.contents.grace_used.insert(address, unix_micros) != Some(unix_micros) {
+            self.vault.save().await?;
         }
         Ok(())
     }

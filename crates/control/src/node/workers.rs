@@ -247,7 +247,13 @@ impl Node {
         match report {
             None => worker.link = None,
             Some(Report::Hello { .. }) => {}
-            Some(Report::Alive(counters)) => worker.counters = counters,
+            Some(Report::Alive(counters)) => {
+                worker.counters = counters;
+                if let Some(moment) = counters.grace_used {
+                    let address = worker.address.clone();
+                    self.note_grace(address, moment).await?;
+                }
+            }
             Some(Report::Serving(posts)) => {
                 worker.serving = posts.into_iter().collect();
                 if !worker.serving.is_subset(&self.vault.contents.served) {

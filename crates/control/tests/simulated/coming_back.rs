@@ -97,6 +97,31 @@ fn an_old_or_empty_disk_gets_no_grace_however_often_it_restarts() {
 }
 
 #[test]
+fn the_status_shows_that_the_grace_period_was_used_even_after_another_restart() {
+    simulate(1, async |cluster| {
+        cluster.start().await;
+        cluster.boot(2);
+        cluster.ready(&ALL).await;
+        assert_eq!(cluster.status(2).grace_used, []);
+
+        [0, 1].into_iter().for_each(|operator| cluster.control(operator).crash());
+        let restarted = cluster.world.now();
+        cluster.boot(2);
+        cluster.ready(&[2]).await;
+        let used = cluster.status(2).grace_used;
+        assert!(
+            matches!(&used[..], [(address, moment)] if address == "c2:1" && *moment > restarted.unix_micros)
+        );
+
+        cluster.boot(0);
+        cluster.ready(&[0]).await;
+        cluster.boot(2);
+        cluster.ready(&[2]).await;
+        assert_eq!(cluster.status(2).grace_used, used);
+    });
+}
+
+#[test]
 fn a_second_process_that_hears_no_peer_does_not_unseat_the_first() {
     simulate(1, async |cluster| {
         cluster.start().await;

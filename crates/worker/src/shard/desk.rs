@@ -226,7 +226,12 @@ impl Clerk {
                     post.worker.report(&Report::Submit(Entry::Seal(seal)));
                 }
                 Effect::MoveClose(wanted) => post.worker.report(&Report::Submit(Entry::MoveClose(wanted))),
-                Effect::Recovered => mailbox.progress.update(|progress| progress.recovered = true),
+                Effect::Recovered => {
+                    if self.intake.took_grace() {
+                        post.worker.counters.lock().grace_used = Some(post.worker.host.now().unix_micros);
+                    }
+                    mailbox.progress.update(|progress| progress.recovered = true);
+                }
                 Effect::Agreed(agreed) => {
                     tracing::debug!(shard = %agreed.shard, sheets = agreed.sheets.len(), "agreed");
                     self.hand_over_sheets();
