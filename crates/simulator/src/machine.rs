@@ -140,6 +140,17 @@ impl Machine {
         self.0.drive.set_flush_time_max(span);
     }
 
+    /// Lets another machine listen on this one's addresses. Its process goes on, and is still reached by
+    /// callers that are cut off from the new one and not from this.
+    pub fn give_up_addresses(&self) {
+        self.0.wires.give_up_addresses(self.name());
+    }
+
+    /// Breaks each of its connections at the next write, as a timeout would.
+    pub fn reset_connections(&self) {
+        self.0.wires.reset_connections(self.name());
+    }
+
     /// Sets the clock so far ahead of the true time, or behind it.
     pub fn set_skew_millis(&self, millis: i64) {
         self.0.skew_micros.store(millis * 1000, Relaxed);

@@ -73,6 +73,10 @@ struct State {
     homes: BTreeMap<String, Arc<str>>,
     /// Weak, so that a listener goes with its owner.
     listeners: BTreeMap<String, std::sync::Weak<Listening>>,
+    /// Those of machines that have given up their addresses.
+    displaced: Vec<(String, std::sync::Weak<Listening>)>,
+    /// How often each machine's connections have all been reset.
+    resets: BTreeMap<String, u32>,
 }
 
 struct Listening {
@@ -83,8 +87,8 @@ struct Listening {
 
 impl Wires {
     pub fn new(executor: Arc<Executor>) -> Self {
-        let (local_weather, cuts, dark, homes, listeners) = Default::default();
-        let state = State { weather: Weather::CALM, local_weather, cuts, dark, homes, listeners };
+        let (local_weather, cuts, dark, homes, listeners, displaced, resets) = Default::default();
+        let state = State { weather: Weather::CALM, local_weather, cuts, dark, homes, listeners, displaced, resets };
         Self { executor, state: Mutex::new(state) }
     }
 
@@ -131,6 +135,36 @@ impl Wires {
         let listeners =
             self.state.lock().listeners.values().filter_map(std::sync::Weak::upgrade).collect::<Vec<_>>();
         listeners.iter().any(|it| *it.port.machine == *machine && it.port.process.is_alive())
+    }
+
+    pub fn reset_connections(&self, machine: &str) {
+        *self.state.lock().resets.entry(machine.into()).or_default() += 1;
+    }
+
+    pub fn resets_between(&self, one: &str, other: &str) -> u32 {
+        let state = self.state.lock();
+        [one, other].into_iter().filter_map(|machine| state.resets.get(machine)).sum()
+    }
+
+    pub fn give_up_addresses(&self, machine: &str) {
+        let state = &mut *self.state.lock();
+        for (address, listener) in std::mem::take(&mut state.listeners) {
+            if listener.upgrade().is_some_and(|listening| *listening.port.machine == *machine) {
+                state.displaced.push((address, listener));
+            } else {
+                state.listeners.insert(address, listener);
+            }
+        }
+    }
+
+    /// Whoever has the address, unless the caller cannot reach it and can reach one that had it before.
+    fn listener_for(&self, caller: &str, address: &str) -> Option<Arc<Listening>> {
+        let current = self.listener(address);
+        let displaced = self.state.lock().displaced.clone();
+        let earlier = displaced.iter().filter(|(had, _)| had == address).filter_map(|(_, it)| it.upgrade());
+        let is_reachable =
+            |it: &Arc<Listening>| it.port.process.is_alive() && !self.is_cut(caller, &it.port.machine);
+        current.iter().cloned().chain(earlier).find(is_reachable).or(current)
     }
 
     fn listener(&self, address: &str) -> Option<Arc<Listening>> {
@@ -183,7 +217,7 @@ impl Network for Port {
                 executor.timer(DARK_CONNECT_TIMEOUT).await;
                 return Err(ErrorKind::TimedOut.into());
             }
-            let listening = self.wires.listener(address).filter(|_| self.process.is_alive());
+            let listening = self.wires.listener_for(&self.machine, address).filter(|_| self.process.is_alive());
             let listening = listening.ok_or(ErrorKind::ConnectionRefused)?;
             if self.wires.is_cut(&self.machine, &listening.port.machine) {
                 drop(listening);

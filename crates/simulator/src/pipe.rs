@@ -62,6 +62,7 @@ pub fn pair(a: (&Port, &PublicKey), b: (&Port, &PublicKey), kind: LinkKind) -> (
                 far: far.clone(),
                 pipe: outward.clone(),
                 back: inward.clone(),
+                resets: port.wires.resets_between(&port.machine, &far.machine),
             }),
         };
     let (there, back) = Default::default();
@@ -108,6 +109,8 @@ struct Outward {
     far: Port,
     pipe: Arc<Pipe>,
     back: Arc<Pipe>,
+    /// How many resets the two machines had had when the connection was made.
+    resets: u32,
 }
 
 impl Outward {
@@ -128,7 +131,9 @@ impl Outward {
             self.back.end_at(executor.elapsed() + RESEND_TIME);
             return Ok(());
         }
-        if flow.end.is_some() || is_disowned || (lost && first) || executor.chance(weather.reset) {
+        let is_reset = self.resets != self.port.wires.resets_between(&self.port.machine, &self.far.machine);
+        if flow.end.is_some() || is_reset || is_disowned || (lost && first) || executor.chance(weather.reset)
+        {
             drop(flow);
             self.pipe.end_at(arrival);
             self.back.end_at(arrival);

@@ -1,6 +1,6 @@
 //! The machines of a simulation, and the real code that boots on each.
 
-use super::{bidder::Bidder, closes::CloseChecker, history::History, scenario::Scenario, wiretap::Wiretap};
+use super::{bidder::Bidder, closes::CloseChecker, history::History, replaced::Replacements, scenario::Scenario, wiretap::Wiretap};
 use crate::intercept::{Identity, Interceptor};
 use bulkhead_client::Admin;
 use bulkhead_harness::local::Node;
@@ -20,7 +20,8 @@ pub struct Cluster {
     pub contacts: Contacts,
     pub admin: Admin,
     pub history: History,
-    wiretap: Wiretap,
+    pub(super) wiretap: Wiretap,
+    pub(super) replacements: Arc<Mutex<Replacements>>,
     closes: CloseChecker,
     keys: Vec<SecretKey>,
     admin_key: SecretKey,
@@ -79,6 +80,7 @@ impl Cluster {
             history,
             wiretap,
             closes,
+            replacements: Arc::default(),
             keys,
             admin_key,
             bidders,
@@ -104,7 +106,10 @@ impl Cluster {
     }
 
     pub fn machine(&self, member: &Member) -> Machine {
-        self.world.machine(&member.name())
+        match member {
+            Member::Node(node) => self.world.machine(&self.replacements.lock().machine_of(*node)),
+            Member::Bidder(_) => self.world.machine(&member.name()),
+        }
     }
 
     pub fn join(&self, bidder: Bidder) {
@@ -113,7 +118,7 @@ impl Cluster {
         self.boot(&Member::Bidder(bidder));
     }
 
-    /// Starts a process. Only a failed disk is a reason for it to stop.
+    /// Starts a process. Only a failed disk, or a successor, is a reason for it to stop.
     pub fn boot(&self, member: &Member) {
         let machine = self.machine(member);
         machine.set_flush_time_max(self.scenario.flush_time_max);
@@ -123,9 +128,11 @@ impl Cluster {
             Member::Bidder(bidder) => self.bidder(&host, bidder.clone(), member.name()),
         };
         let may_stop = matches!(member, Member::Node(node) if self.scenario.may_stop == Some(node.operator));
+        let replacements = self.replacements.clone();
         host.spawn(async move {
             if let Err(error) = process.await {
-                if !may_stop && !machine.has_refused_a_write() {
+                let is_replaced = replacements.lock().is_replaced(&machine);
+                if !may_stop && !is_replaced && !machine.has_refused_a_write() {
                     history.accuse(format!("{} stopped: {error:#}", machine.name()));
                 }
                 machine.crash();
@@ -145,6 +152,7 @@ impl Cluster {
         };
         meddlers.extend(self.scenario.meddlers.iter().map(|make| make()));
         interceptor.set_meddlers(meddlers);
+        self.replacements.lock().started(Node { operator, worker }, interceptor);
         let (control, listen) = (address(operator, None), address(operator, worker));
         if worker.is_some() {
             let (address, cold, grace) = (listen.clone(), policy.cold, policy.grace());

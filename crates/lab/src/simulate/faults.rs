@@ -9,6 +9,7 @@ use super::{
     cluster::{Cluster, Member},
     scenario::{draw_weather, pick, some_millis},
 };
+use bulkhead_harness::local::Node;
 use bulkhead_host::Rng;
 use bulkhead_primitives::{OperatorId, Time};
 use bulkhead_simulator::{DiskImage, Machine, Weather};
@@ -54,10 +55,12 @@ pub enum Fault {
     Drain,
     /// One operator after another loses its workers' disks, each as soon as the last has rejoined.
     RollingWipe,
+    /// Nodes that are only cut off are replaced in turn. Then the cheaters, and some others, reach the old ones.
+    Replacement,
 }
 
 impl Fault {
-    pub const ALL: [Self; 16] = [
+    pub const ALL: [Self; 17] = [
         Self::Crash,
         Self::PowerCut,
         Self::Death,
@@ -74,6 +77,7 @@ impl Fault {
         Self::LongOutage,
         Self::Drain,
         Self::RollingWipe,
+        Self::Replacement,
     ];
 
     /// No simulation with a lower seed draws it.
@@ -81,6 +85,7 @@ impl Fault {
         match self {
             Self::LongOutage | Self::Drain => 1_000,
             Self::RollingWipe => 4_000,
+            Self::Replacement => 500_000,
             _ => 0,
         }
     }
@@ -157,8 +162,9 @@ impl<'a> Saboteur<'a> {
 
     fn back_up(&self) {
         for member in self.cluster.nodes().map(Member::Node) {
-            let image = self.cluster.machine(&member).image();
-            self.state.borrow_mut().backups.entry(member.name()).or_default().push(image);
+            let machine = self.cluster.machine(&member);
+            let image = machine.image();
+            self.state.borrow_mut().backups.entry(machine.name().into()).or_default().push(image);
         }
     }
 
@@ -187,6 +193,7 @@ impl<'a> Saboteur<'a> {
             }
             Fault::LongOutage => return None,
             Fault::RollingWipe => return self.wipe_in_turn(random).await,
+            Fault::Replacement => return self.replace_in_turn(span, random).await,
             Fault::Drain => return self.drain(&victims, span).await,
             Fault::Pause => {
                 self.seize(&victims)?;
@@ -272,7 +279,9 @@ impl<'a> Saboteur<'a> {
         let mut outside = self.cluster.members();
         // Bidders reach both sides of a partition.
         outside.retain(|member| fault != Fault::Partition || matches!(member, Member::Node(_)));
-        outside.retain(|member| inside.iter().all(|machine| machine.name() != member.name()));
+        outside.retain(|member| {
+            inside.iter().all(|machine| machine.name() != self.cluster.machine(member).name())
+        });
         let (outward, inward) = match fault {
             Fault::OneWayCut => pick(&[(true, false), (false, true)], random),
             _ => (true, true),
@@ -335,6 +344,48 @@ impl<'a> Saboteur<'a> {
             let workers: Vec<_> = self.cluster.nodes_of(operator).skip(1).map(Member::Node).collect();
             self.restart(Fault::RollingWipe, &workers, some_millis(1, 32, random), random).await?;
         }
+        Some(())
+    }
+
+    async fn replace_in_turn(&self, span: Duration, random: &mut Rng) -> Option<()> {
+        let cluster = self.cluster;
+        // The first ceremony needs everybody.
+        self.end()?;
+        let count = random.random_range(1..=cluster.scenario.committee.witnesses());
+        let worker = pick(&[None, Some(0)], random);
+        let mut replaced = Vec::new();
+        let mut successors = Vec::new();
+        for operator in self.sound_operators().into_iter().sample(random, count) {
+            let node = Node { operator, worker };
+            let member = [Member::Node(node)];
+            if self.seize(&member).is_none() {
+                continue;
+            }
+            if !self.make_faulty(&[operator].into()) {
+                self.release(&member);
+                break;
+            }
+            self.hold(Fault::Replacement, &[cluster.machine(&member[0])], Duration::ZERO, |_| (), |_| ())
+                .await;
+            replaced.push(cluster.replace(node));
+            successors.extend(member);
+            self.await_rejoining([operator].into()).await;
+        }
+        if replaced.is_empty() {
+            return None;
+        }
+        let mut misled_operators: BTreeSet<_> = cluster.scenario.cheats.keys().copied().collect();
+        misled_operators.extend(cluster.scenario.committee.operators().filter(|_| random.random()));
+        let mut misled = cluster.members();
+        misled.retain(|member| match member {
+            Member::Node(node) => {
+                misled_operators.contains(&node.operator) && replaced.iter().all(|old| old.node != *node)
+            }
+            Member::Bidder(_) => random.random(),
+        });
+        self.state.borrow_mut().latest = cluster.world.now();
+        cluster.mislead(replaced, &misled, span).await;
+        self.release(&successors);
         Some(())
     }
 

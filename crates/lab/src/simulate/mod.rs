@@ -14,6 +14,7 @@ mod faults;
 mod history;
 mod inspection;
 mod promises;
+mod replaced;
 mod rogue;
 mod scenario;
 mod staged;
@@ -22,6 +23,7 @@ mod wiretap;
 pub use cluster::{Cluster, Member};
 pub use exchange::Exchange;
 pub use faults::Fault;
+pub use replaced::Replaced;
 pub use scenario::{Scenario, Size};
 pub use staged::{Staged, stage};
 

@@ -45,6 +45,8 @@ enum Subject {
 struct Tap {
     wiretap: Wiretap,
     node: Node,
+    /// What a replaced process says that it serves does not speak for its node.
+    is_replaced: bool,
 }
 
 impl Wiretap {
@@ -55,7 +57,11 @@ impl Wiretap {
     /// For a process that is just starting.
     pub fn on(&self, node: Node) -> Box<dyn Meddler> {
         self.heard.lock().serving.remove(&node);
-        Box::new(Tap { wiretap: self.clone(), node })
+        Box::new(Tap { wiretap: self.clone(), node, is_replaced: false })
+    }
+
+    pub fn on_replaced(&self, node: Node) -> Box<dyn Meddler> {
+        Box::new(Tap { wiretap: self.clone(), node, is_replaced: true })
     }
 
     pub fn is_serving(&self, node: Node, shard: (DeploymentId, u16)) -> bool {
@@ -65,6 +71,9 @@ impl Wiretap {
 
 impl Meddler for Tap {
     fn outgoing(&mut self, insider: &mut Insider, line: &Line, message: Message) -> Vec<Message> {
+        if self.is_replaced && matches!(message, Message::Report(_)) {
+            return vec![message];
+        }
         if let Err(error) = self.wiretap.heard.lock().hear(self.node, insider, line, &message) {
             self.wiretap.history.accuse(format!("{} {error}", self.node));
         }

@@ -1,0 +1,59 @@
+//! Three operators in turn replace a process that is only cut off. Then the three old ones and two operators
+//! are a quorum by themselves, and so are the three new ones and the other two. Every promise is checked.
+#![allow(clippy::unwrap_used)]
+
+use bulkhead_harness::local::Node;
+use bulkhead_lab::simulate::{Cluster, Member, Scenario, Staged, stage};
+use bulkhead_primitives::OperatorId;
+use bulkhead_workload::Arbitrary;
+use std::{sync::Arc, time::Duration};
+
+const LANE: &str = include_str!("../../../examples/lane.bh");
+const PERIOD: Duration = Duration::from_secs(20);
+
+/// Replaces these processes of operators 0, 1 and 2. The old ones are then reached by operators 3 and 4 and by
+/// every bidder, for longer than a round. If `one_is_stale`, operator 4's worker hears of no replacement.
+fn split_with_replaced(worker: Option<u16>, one_is_stale: bool) -> Staged {
+    let workload = Arbitrary { rounds: 3, auctions: 2, members: 2, ..Arbitrary::default() };
+    let mut scenario = Scenario::calm().deploying(LANE, |interface| workload.generate(interface)).unwrap();
+    Arc::get_mut(&mut scenario.exchanges[0]).unwrap().period = PERIOD;
+    let script = async |cluster: &Cluster| {
+        while cluster.bidders.lock().is_empty() || !cluster.has_rejoined(OperatorId(6)).await {
+            cluster.world.sleep(Duration::from_millis(100)).await;
+        }
+        let is_misled = |member: &Member| match member {
+            Member::Node(node) => (3..5).contains(&node.operator.0),
+            Member::Bidder(_) => true,
+        };
+        // A successor needs five of its six peers, so only one can be kept in the dark.
+        let stale_node = |worker| cluster.machine(&Member::Node(Node { operator: OperatorId(4), worker }));
+        if one_is_stale {
+            cluster.world.cut(&stale_node(None), &stale_node(Some(0)));
+        }
+        let mut replaced = Vec::new();
+        for operator in (0..3).map(OperatorId) {
+            replaced.push(cluster.replace(Node { operator, worker }));
+            while !cluster.has_rejoined(operator).await {
+                cluster.world.sleep(Duration::from_millis(100)).await;
+            }
+        }
+        let misled: Vec<_> = cluster.members().into_iter().filter(is_misled).collect();
+        cluster.mislead(replaced, &misled, PERIOD * 3 / 2).await;
+        if one_is_stale {
+            cluster.world.mend(&stale_node(None), &stale_node(Some(0)));
+        }
+    };
+    let staged = stage(0, scenario, script).unwrap();
+    assert_eq!(staged.took("replaced-processes-reached"), 1);
+    staged
+}
+
+#[test]
+fn replaced_control_nodes_that_still_run_make_no_second_log() {
+    assert_eq!(split_with_replaced(None, false).took("control-rejoined"), 3);
+}
+
+#[test]
+fn receipts_of_replaced_workers_that_still_run_save_no_bid_that_is_then_lost() {
+    assert_eq!(split_with_replaced(Some(0), true).took("shard-rebuilding"), 3);
+}
