@@ -45,6 +45,8 @@ If you read only five, read 01, 21, 33, 40 and 71.
 | [43](43-coming-back-and-moving.md) | Telling an old disk from a current one, and moving a shard |
 | [44](44-five-voters-and-lost-frames.md) | Five voters on a lossy network, and a mend that passed the failing seeds and was half of one |
 | [100](100-consensus-epochs.md) | A consensus epoch for each life of a control node |
+| [101](101-looking-for-the-forks-siblings.md) | Looking for the fork's siblings |
+| [102](102-two-risks-said-aloud.md) | Two risks, said aloud |
 
 | | speed and scale |
 | --- | --- |
