@@ -13,6 +13,9 @@ same risk by hand. With `on`, harm needs a restored backup that no peer can expo
 A worker that takes over the disk of a sibling which is still running goes on by the same path, with no wait. That disk is known to be
 current, so it is not shown as a use.
 
+A test of the time to come back from a power cut then failed by 0.15 s. The end of the grace period was noticed only at the next pulse, and
+three of seven nodes had just missed one. The node now wakes when it ends.
+
 ## The order of steps inside Simplex
 [Journal 41](41-three-flushes.md) turned Simplex's own flushes off. That is safe only if Simplex writes a vote, and then sends it, before
 it lets out any certificate that includes it. Only the journal and one comment said so.

@@ -88,7 +88,8 @@ struct Listening {
 impl Wires {
     pub fn new(executor: Arc<Executor>) -> Self {
         let (local_weather, cuts, dark, homes, listeners, displaced, resets) = Default::default();
-        let state = State { weather: Weather::CALM, local_weather, cuts, dark, homes, listeners, displaced, resets };
+        let state =
+            State { weather: Weather::CALM, local_weather, cuts, dark, homes, listeners, displaced, resets };
         Self { executor, state: Mutex::new(state) }
     }
 
@@ -217,7 +218,8 @@ impl Network for Port {
                 executor.timer(DARK_CONNECT_TIMEOUT).await;
                 return Err(ErrorKind::TimedOut.into());
             }
-            let listening = self.wires.listener_for(&self.machine, address).filter(|_| self.process.is_alive());
+            let listening =
+                self.wires.listener_for(&self.machine, address).filter(|_| self.process.is_alive());
             let listening = listening.ok_or(ErrorKind::ConnectionRefused)?;
             if self.wires.is_cut(&self.machine, &listening.port.machine) {
                 drop(listening);

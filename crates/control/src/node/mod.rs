@@ -110,6 +110,8 @@ impl Node {
     pub async fn run(mut self) -> Result<Infallible, Error> {
         let mut beat = self.seat.host.sleep(Duration::ZERO);
         loop {
+            let grace_ends = self.grace_ends();
+            let is_waiting = grace_ends != Time::NEVER && self.seat.host.now() < grace_ends;
             tokio::select! {
                 biased;
                 () = &mut beat => {
@@ -119,6 +121,7 @@ impl Node {
                 delivered = self.log.next() => self.apply(&delivered?).await?,
                 (digest, verdict) = self.motions.next_verdict() => self.judged(digest, verdict),
                 visit = self.door.next() => self.receive(visit).await?,
+                () = self.seat.host.sleep_until(grace_ends), if is_waiting => {}
             }
             self.keep_rejoining().await?;
         }

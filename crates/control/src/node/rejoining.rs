@@ -174,9 +174,8 @@ impl Node {
             let incarnation = Incarnation { scope: Scope::Control, life, nonce };
             self.submit(&Entry::Incarnation(self.sign(incarnation)));
         }
-        let waited = now.since(*self.rejoin.level_since.get_or_insert(now));
-        let grace_is_over = self.seat.config.policy.grace().is_some_and(|grace| waited >= grace);
-        if grace_is_over && !self.rejoin.voting && !self.vault.contents.rebuilding {
+        self.rejoin.level_since.get_or_insert(now);
+        if now >= self.grace_ends() {
             tracing::warn!(
                 path = "control-grace",
                 "the log cannot move without us, so we trust our own disk"
@@ -187,6 +186,17 @@ impl Node {
             self.vote_if_entitled();
         }
         Ok(())
+    }
+
+    /// When we go on with our own disk, if we are waiting for that.
+    pub(super) fn grace_ends(&self) -> Time {
+        if self.rejoin.voting || self.vault.contents.rebuilding {
+            return Time::NEVER;
+        }
+        match (self.rejoin.level_since, self.seat.config.policy.grace()) {
+            (Some(since), Some(grace)) => since + grace,
+            _ => Time::NEVER,
+        }
     }
 
     /// The vault keeps this, so that `status` still shows it after the next restart.

@@ -1,6 +1,9 @@
 //! The machines of a simulation, and the real code that boots on each.
 
-use super::{bidder::Bidder, closes::CloseChecker, history::History, replaced::Replacements, scenario::Scenario, wiretap::Wiretap};
+use super::{
+    bidder::Bidder, closes::CloseChecker, history::History, replaced::Replacements, scenario::Scenario,
+    wiretap::Wiretap,
+};
 use crate::intercept::{Identity, Interceptor};
 use bulkhead_client::Admin;
 use bulkhead_harness::local::Node;
