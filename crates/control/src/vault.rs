@@ -99,3 +99,18 @@ impl Vault {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_disk_knows_its_own_announcements_from_a_rivals_of_the_same_life() {
+        let mut contents = Contents::default();
+        contents.note_announcement(1, [1; 16]);
+        contents.note_announcement(1, [2; 16]);
+        assert!(!contents.has_missed(1, [1; 16]));
+        assert!(contents.has_missed(1, [3; 16]));
+        assert!(contents.has_missed(2, [2; 16]));
+    }
+}

@@ -140,3 +140,26 @@ impl Chain {
         Ok(Step::Final(delivered))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn place(view: View) -> Place {
+        Place { view, digest: Digest::ZERO }
+    }
+
+    /// One block, whose parent we lack.
+    fn far_lot(view: View) -> Final {
+        let block = Block { view, parent: place(view - 1), entries: Vec::new() };
+        Final { blocks: vec![block], descendants: Vec::new(), certificate: Bytes::new() }
+    }
+
+    #[test]
+    fn a_proof_that_cannot_be_completed_does_not_keep_out_a_lower_one() {
+        let mut chain = Chain::new(place(0));
+        chain.proofs.insert(place(14), Bytes::new());
+        assert!(chain.would_take(&far_lot(11)));
+        assert!(!chain.would_take(&far_lot(15)));
+    }
+}
