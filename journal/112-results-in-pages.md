@@ -36,4 +36,11 @@ where before it had to be picked.
 ## What was checked
 Four tests give the client a frame limit of 3 MiB, to keep them cheap. All four hung before the change. The attack itself, on real
 processes with 1.5 million bids from three carriers, now leaves the honest one with all 2,000 results in 3 s, and its agent goes on to the next round.
-We have not timed the wait at 60 ms before and after.
+
+From the close to the result at `--rtt-ms 60`, with 1,000 auctions, in alternating runs. The machine's load average was over 100, and the two
+builds differ in other changes too, so this shows no more than that nothing got much slower.
+
+| | before | after |
+| --- | --- | --- |
+| `lane` | 3.3, 3.2, 3.2 s | 3.6, 2.7, 2.9 s |
+| `tender` | 8.4, 4.3, 2.3 s | 4.5, 2.7, 1.6 s |

@@ -22,16 +22,16 @@ But a link that carries a large upload, or leads to an overloaded gateway, is si
 again. Instead, while no quorum answers, the bidder dials a second link and asks the gateway how many it has. It switches only if the answer is one.
 
 ## Before and after
-Real processes on a busy machine, 640 bidders, `--window 60 --fault blackout:all@-0.2+3`, one run each. The times are from the first bidder
+Real processes on a busy machine, 640 bidders, `--window 60 --fault blackout:all@0.005+3`, one run each. The times are from the first bidder
 that had its result.
 
 | | median | 90th percentile | last | bidders over 3 s |
 | --- | --- | --- | --- | --- |
-| before | 0.02 s | 42.5 s | 51.0 s | 191 |
-| after | 0.018 s | 0.023 s | 0.034 s | 0 |
+| before | 0.02 s | 43.8 s | 50.2 s | 190 |
+| after | 0.08 s | 0.13 s | 0.15 s | 0 |
 
-The second run also had the [move of the close](120-an-outage-moves-the-close.md), which was built at the same time. Its first result
-came 26 s after the scheduled close and not 9, so its bidders had longer to reconnect. The simulator's test closes by hand, and has no such help.
+Our first pair of runs cut the power 0.2 s before the close, and gave 51.0 s against 0.03 s. That flattered the change: the second run also had
+the [move of the close](120-an-outage-moves-the-close.md), which gave its bidders 17 s more to reconnect. In the pair above no close moved.
 
 In the simulator, over eight combinations of waiting time and outage, the bidder is at most 3 ms behind the cluster. Before the change the
 second of them already failed, at 4.2 s.
