@@ -57,3 +57,10 @@ We had hoped that the frugal attempt would clear the attack's three million bids
 kills a worker. It does not, nor within 600: one batch of `market` and the record of what was sent are too large. An
 ordinary round of `market` does not fit there either. What changed is the loop: 171 kills in 41 s before, and 34 in 91 s
 after, ever further apart.
+
+Two more runs of that script, on real processes:
+
+| run | kills | outcome |
+| --- | --- | --- |
+| The operators state 700 MiB, and a worker is killed above that | 0 | The flood is cut short. The round is published, at a peak of 533 MiB |
+| They state nothing. A worker is killed above 400 MiB, until memory is added after 30 s | 21 | The round is published 17 s later |
