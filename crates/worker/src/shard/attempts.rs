@@ -32,7 +32,7 @@ impl Attempts {
         if worker.view().deployment(live.post.deployment).stand(live.window) == Stand::Open {
             return Ok(Self::default());
         }
-        let name = super::archive::intake_journal(live.post.shard(live.window)).replace("intake", "attempts");
+        let name = format!("attempts-{}", live.post.shard(live.window));
         let (journal, records) = worker.host.open_journal(&name).await?;
         let memory = codec::encode(&worker.config.memory_bytes);
         let failed = records.iter().filter(|record| **record == memory).count() as u32;

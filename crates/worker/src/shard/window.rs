@@ -110,10 +110,10 @@ impl Live {
             record = self.adopt() => record,
         };
         post.archive.store(record).await?;
+        attempts.forget().await?;
         self.mailbox.progress.update(|progress| progress.recovered = true);
         self.mailbox.desk.send(Mail::Finish).await.ok();
         desk.await;
-        attempts.forget().await?;
         post.live.update(|live| live.remove(&self.window));
         Ok(())
     }

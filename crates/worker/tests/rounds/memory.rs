@@ -1,10 +1,26 @@
 //! Workers that have too little memory, or that die whenever they clear a window.
 
 use crate::trial::{Site, Trial};
+use bulkhead_primitives::Window;
+use bulkhead_protocol::{
+    admin::Status,
+    motion::{Change, Program, Schedule},
+};
 use std::time::Duration;
 
 fn count(site: &Site, path: &str) -> u64 {
     site.world.paths().get(path).copied().unwrap_or(0)
+}
+
+/// Deploys the rule under another name, and waits until its first round, which has no auctions, is published.
+async fn another_deployment_goes_on(site: &Site) {
+    let program = Box::new(Program { name: "other".into(), ..site.program.clone() });
+    site.admin.change(Change::Deploy { program, schedule: Schedule::BY_HAND }).await.unwrap();
+    site.admin.close(Window::first(1)).await;
+    let is_published = |status: &Status| status.deployments.get(1)?.published;
+    site.admin.until(5, is_published).await;
+    let statuses = site.admin.statuses(Duration::from_millis(100)).await;
+    assert!(statuses.values().all(|status| status.deployments[0].published.is_none()));
 }
 
 /// Room for the bids, but not for a second batch. The other operators run all their batches at once.
@@ -32,8 +48,8 @@ fn a_window_that_needs_more_memory_waits_until_it_is_added() {
         }
         site.world.sleep(Duration::from_secs(20)).await;
         assert_eq!(count(site, "lacks-memory"), 7);
+        another_deployment_goes_on(site).await;
         for operator in 0..7 {
-            site.serving(operator).await;
             site.worker(operator, 0).crash();
             site.start_worker(operator, 0);
         }
@@ -62,10 +78,9 @@ fn a_worker_that_dies_at_every_attempt_pauses_until_it_has_more_memory() {
         }
         assert!((5..=7).contains(&restarts), "{restarts} restarts in a minute");
 
+        another_deployment_goes_on(site).await;
+
         let pauses = count(site, "clearing-paused");
-        for operator in 0..7 {
-            site.serving(operator).await;
-        }
         for operator in 0..7 {
             site.worker(operator, 0).crash();
             site.start_worker(operator, 0);
