@@ -14,6 +14,11 @@ fn lab() -> Command {
 
 /// Gives the report of a run whose results are right and whose nodes died only when they were killed.
 fn clears_rightly(options: &str) -> anyhow::Result<Json> {
+    Ok(clears_rightly_with_logs(options)?.0)
+}
+
+/// Also gives what the control nodes logged.
+fn clears_rightly_with_logs(options: &str) -> anyhow::Result<(Json, String)> {
     let program = bulkhead_language::lower(&fs::read_to_string(LANE)?).expect("the example compiles");
     let traffic =
         Tidewater { rounds: 2, auctions: 12, bids: 8, carriers: 4, shippers: 3, ..Tidewater::default() };
@@ -28,7 +33,11 @@ fn clears_rightly(options: &str) -> anyhow::Result<Json> {
     assert_eq!(compare(&evaluate(&program, &workload, 0), &lines), []);
     let report: Json = serde_json::from_slice(&fs::read(out.join("report.json"))?)?;
     assert_eq!(report["crashed"], json!([]));
-    Ok(report)
+    let mut logs = String::new();
+    for operator in 0..7 {
+        logs += &fs::read_to_string(out.join(format!("disks/operator-{operator}/control.log")))?;
+    }
+    Ok((report, logs))
 }
 
 #[test]
@@ -48,6 +57,14 @@ fn the_cluster_clears_after_a_partition_without_a_quorum_and_a_silent_power_cut(
     assert_eq!(report["named"], json!([]));
     // Nothing can have been agreed before the partition ended.
     assert!(report["close_to_result_ms"]["max"].as_f64().unwrap() >= 1000.0, "{report}");
+}
+
+#[test]
+fn distant_bidders_get_their_results_past_a_leader_that_stalls_at_the_close() {
+    let (report, logs) = clears_rightly_with_logs("--rtt-ms 40 --fault stall:leader@0").unwrap();
+    assert_eq!(logs.matches("cheated: stalled the view").count(), 1, "{logs}");
+    // A lower bound, so a slow machine cannot fail it: no receipt comes back sooner than a round trip.
+    assert!(report["receipt_ms"]["p50"].as_f64().unwrap() >= 40.0, "{report}");
 }
 
 #[test]

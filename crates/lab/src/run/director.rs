@@ -3,8 +3,9 @@
 use super::{
     blackout::{Grid, Power},
     fault::{Fault, Group, Kind, Target},
-    impairment::{Conditions, Reach},
+    impairment::{Conditions, Impairment, Reach},
     node::{ORDERS_CHANGED, ORDERS_VARIABLE, Orders},
+ stall::Staller,
 };
 use anyhow::{Context, Result, ensure};
 use bulkhead_harness::{
@@ -30,6 +31,8 @@ use tempfile::TempDir;
 
 /// Enough for a node to have read its new orders.
 const TIME_TO_OBEY: Duration = Duration::from_millis(100);
+/// A stall acts only on seals, so it can lie in wait, and must: seals follow the close within milliseconds.
+const STALL_LEAD: Duration = Duration::from_millis(500);
 
 pub struct Saboteur {
     faults: Vec<Fault>,
@@ -104,9 +107,24 @@ impl Saboteur {
         self.faults
             .iter()
             .enumerate()
-            .filter(|(place, _)| !struck.contains_key(place))
+            .filter(|(place, _)| !struck.contains_key(place) || self.lies_in_wait(*place))
             .map(|(_, it)| *it)
             .collect()
+    }
+
+    /// Whether this is a stall that no leader has taken up yet.
+    fn lies_in_wait(&self, place: usize) -> bool {
+        matches!(self.staller(place), Some(Staller::FirstToCreate(path)) if !path.exists())
+    }
+
+    fn staller(&self, place: usize) -> Option<Staller> {
+        match self.faults[place] {
+            Fault { kind: Kind::Stall, target: Target::Leader, .. } => {
+                Some(Staller::FirstToCreate(self.folder.path().join(format!("stalled-{place}"))))
+            }
+            Fault { kind: Kind::Stall, .. } => Some(Staller::Each),
+            _ => None,
+        }
     }
 
     fn write(&self, name: &str, orders: &Orders) -> Result<()> {
@@ -130,8 +148,16 @@ impl Saboteur {
 
     async fn strike(&self, scene: &Scene, place: usize) -> Result<()> {
         let (Fault { kind, target, .. }, cluster) = (self.faults[place], local(scene)?);
-        let victims = self.victims(scene, target).await?;
-        tracing::info!(fault = ?kind, operator = victims[0].operator.0, at = scene.host.now().unix_micros, "strikes");
+        let at = || scene.host.now().unix_micros;
+        let mut victims;
+        if kind == Kind::Stall {
+            victims = self.victims(scene, if target == Target::Leader { Target::Group(Group::ALL) } else { target }).await?;
+            victims.retain(|node| node.worker.is_none());
+            tracing::info!(fault = ?kind, ?target, at = at(), "lies in wait");
+        } else {
+            victims = self.victims(scene, target).await?;
+            tracing::info!(fault = ?kind, operator = victims[0].operator.0, at = at(), "strikes");
+        }
         self.struck.lock().insert(place, victims.clone());
         if kind == Kind::Blackout {
             for operator in operators_of(&victims).members() {
@@ -199,11 +225,15 @@ impl Saboteur {
                 Kind::Isolate => conditions.isolated = conditions.isolated.max(reach),
                 Kind::Slow => conditions.slow = conditions.slow.max(reach),
                 Kind::Cheat(cheat) => cheats.push(cheat),
-                Kind::Kill | Kind::Blackout | Kind::Partition | Kind::Pause | Kind::Wipe | Kind::Rollback => {
+                Kind::Kill | Kind::Blackout | Kind::Partition | Kind::Pause | Kind::Stall | Kind::Wipe | Kind::Rollback => {
                 }
             }
         }
+        let mut stalls = Vec::new();
         for (place, victims) in &*self.struck.lock() {
+            if victims.contains(&node) {
+                stalls.extend(self.staller(*place));
+            }
             if self.faults[*place].kind == Kind::Partition && victims.contains(&node) {
                 let side = operators_of(victims);
                 for operator in Group::ALL.members().filter(|operator| !side.contains(*operator)) {
@@ -211,7 +241,7 @@ impl Saboteur {
                 }
             }
         }
-        Orders { conditions, power: *self.power.lock(), cheats }
+        Orders { conditions, power: *self.power.lock(), cheats, stalls }
     }
 
     fn backup_of(&self, place: usize, node: Node) -> PathBuf {
@@ -245,8 +275,14 @@ impl Saboteur {
                 host.sleep(halfway).await;
                 self.back_up(scene, place).await?;
             }
+            if kind != Kind::Stall {
+                host.sleep_until(moment).await;
+                self.strike(scene, place).await?;
+            } else if !self.faults[place].holds_from_the_ceremony() {
+                host.sleep_until(moment - STALL_LEAD).await;
+                self.strike(scene, place).await?;
+            }
             host.sleep_until(moment).await;
-            self.strike(scene, place).await?;
         }
         let Some(span) = span else { return Ok(()) };
         host.sleep(span).await;
@@ -269,7 +305,7 @@ impl Director for Saboteur {
                     self.back_up(scene, place).await?;
                 }
             }
-            for place in (0..self.faults.len()).filter(|place| self.faults[*place].start_s.is_none()) {
+            for place in (0..self.faults.len()).filter(|place| self.faults[*place].holds_from_the_ceremony()) {
                 self.strike(scene, place).await?;
                 scene.host.sleep(TIME_TO_OBEY).await;
             }
@@ -278,9 +314,12 @@ impl Director for Saboteur {
         .boxed_local()
     }
 
-    fn bidder_host(&self, scene: &Scene, host: Host) -> Host {
+    fn bidder_host(&self, scene: &Scene, mut host: Host) -> Host {
         if self.faults.iter().any(|fault| fault.kind == Kind::Blackout) {
-            return self.grid.wrap(&host, scene.admin.cluster().keys());
+            host = self.grid.wrap(&host, scene.admin.cluster().keys());
+        }
+        if !self.conditions.delay.is_zero() {
+            host = Impairment::distant_bidder(&host, self.conditions.delay);
         }
         host
     }

@@ -28,6 +28,8 @@ pub enum Kind {
     /// A power cut that closes no connection.
     Blackout,
     Slow,
+    /// Looks alive, and as leader of the log keeps the block with a window's seals to itself.
+    Stall,
     Wipe,
     Rollback,
     Cheat(Cheat),
@@ -38,7 +40,7 @@ pub enum Target {
     Operator(OperatorId),
     Group(Group),
     Worker(OperatorId, u16),
-    /// Whoever is to make the log's next block when the fault strikes.
+    /// Whoever is to make the log's next block when the fault strikes. For a stall, the next block of seals.
     Leader,
 }
 
@@ -78,6 +80,11 @@ impl FromStr for Group {
 }
 
 impl Fault {
+    /// There are no seals before the first close, so a stall up to then may as well be ready from the start.
+    pub fn holds_from_the_ceremony(&self) -> bool {
+        self.start_s.is_none_or(|start_s| self.kind == Kind::Stall && start_s <= 0.0)
+    }
+
     pub fn moment(start_s: f64, first_close: Time) -> Time {
         let distance = Duration::try_from_secs_f64(start_s.abs()).unwrap_or(Duration::MAX);
         if start_s < 0.0 { first_close - distance } else { first_close + distance }
@@ -92,7 +99,7 @@ impl Kind {
             ("isolate", Self::Isolate),
             ("partition", Self::Partition),
             ("blackout", Self::Blackout),
-            ("slow", Self::Slow),
+            ("slow", Self::Slow),("stall", Self::Stall),
             ("wipe", Self::Wipe),
             ("rollback", Self::Rollback),
         ];
@@ -137,6 +144,7 @@ impl FromStr for Fault {
         )?;
         let is_worker = matches!(target, Target::Worker(..));
         ensure!(!(is_worker && kind == Kind::Blackout), "a blackout strikes whole operators");
+        ensure!(!(is_worker && kind == Kind::Stall), "no worker leads the log, so none can stall it");
         Ok(Self {
             kind,
             target,

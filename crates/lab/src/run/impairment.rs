@@ -1,6 +1,6 @@
 //! A network that is slow, narrow or cut off, over one that is not.
 
-use super::fault::Group;
+use super::{fault::Group, wire::{Departure, LinkId, Passage, Wire}};
 use crate::intercept::{Door, Identity, Peer};
 use bulkhead_host::{
     Host, LinkKind,
@@ -14,7 +14,7 @@ use std::{
     io,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     task::{Context, Poll, ready},
     time::Duration,
@@ -23,8 +23,12 @@ use tokio::sync::mpsc;
 
 const SLOW_BY: Duration = Duration::from_millis(500);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
-/// Timers are no finer than this, so a sender may run so far ahead of its rate.
-const BURST: Duration = Duration::from_millis(2);
+/// One for TCP and one for TLS 1.3, before the caller may send its first frame.
+const HANDSHAKE_ROUND_TRIPS: u32 = 2;
+/// A write waits while its link has more than this to send, as it would for a socket's buffer.
+const SEND_BUFFER_BYTES: f64 = (1 << 20) as f64;
+/// Small frames that are written together travel together, up to the size of a TLS record.
+const PARCEL_BYTES: usize = 16 << 10;
 
 /// How far a fault reaches.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -42,7 +46,7 @@ pub struct Conditions {
     /// The operators on the other side of a partition.
     pub beyond: Group,
     pub slow: Reach,
-    /// One way, to other operators.
+    /// One way, between operators, and between a bidder and an operator. Administrators are not delayed.
     pub delay: Duration,
     /// For all that leaves the operator from this process.
     pub bytes_a_second: Option<f64>,
@@ -53,17 +57,34 @@ pub struct Impairment(Arc<Shared>);
 
 struct Shared {
     host: Host,
-    identity: Identity,
+    /// `None` for a bidder, which talks to operators alone.
+    identity: Option<Identity>,
     conditions: Mutex<Conditions>,
-    /// When all that has been sent so far will have left.
-    clear_at: Mutex<Time>,
+    wire: Mutex<Wire>,
+    next_link: AtomicU64,
 }
 
 impl Impairment {
     /// Also gives the host to run the node on.
     pub fn wrap(host: &Host, identity: Identity) -> (Self, Host) {
-        let (conditions, clear_at) = Default::default();
-        let impairment = Self(Arc::new(Shared { host: host.clone(), identity, conditions, clear_at }));
+        Self::new(host, Some(identity))
+    }
+
+    /// A host for a bidder, from which all that is sent takes so long to arrive.
+    pub fn distant_bidder(host: &Host, delay: Duration) -> Host {
+        let (impairment, host) = Self::new(host, None);
+        impairment.set(Conditions { delay, ..Conditions::default() });
+        host
+    }
+
+    fn new(host: &Host, identity: Option<Identity>) -> (Self, Host) {
+        let impairment = Self(Arc::new(Shared {
+            host: host.clone(),
+            identity,
+            conditions: Mutex::default(),
+            wire: Mutex::default(),
+            next_link: AtomicU64::new(0),
+        }));
         (impairment.clone(), Host::new(Backends { network: Arc::new(impairment), ..host.backends().clone() }))
     }
 
@@ -72,7 +93,17 @@ impl Impairment {
     }
 
     fn route(&self, peer: &PublicKey) -> Route {
-        Route { shared: self.0.clone(), peer: self.0.identity.peer(peer), damaged: AtomicBool::new(false) }
+        let (peer, is_distant) = match &self.0.identity {
+            None => (Peer::Outsider(peer.clone()), true),
+            Some(identity) => match identity.peer(peer) {
+                Peer::Own => (Peer::Own, false),
+                operator @ Peer::Operator(_) => (operator, true),
+                // Bidders call on workers, and administrators on control nodes.
+                outsider @ Peer::Outsider(_) => (outsider, identity.is_worker),
+            },
+        };
+        let link = self.0.next_link.fetch_add(1, Relaxed);
+        Route { shared: self.0.clone(), link, peer, is_distant, damaged: AtomicBool::new(false) }
     }
 
     fn impair(&self, Connection { peer, kind, reader, writer }: Connection) -> Connection {
@@ -100,9 +131,14 @@ impl Network for Impairment {
         kind: LinkKind,
     ) -> Attempt<'a, Connection> {
         Box::pin(async move {
-            if !self.route(peer).carries()? {
+            let route = self.route(peer);
+            if !route.carries()? {
                 self.0.host.sleep(CONNECT_TIMEOUT).await;
                 return Err(io::ErrorKind::TimedOut.into());
+            }
+            let round_trip = 2 * route.distance();
+            if !round_trip.is_zero() {
+                self.0.host.sleep(HANDSHAKE_ROUND_TRIPS * round_trip).await;
             }
             Ok(self.impair(self.0.host.backends().network.connect(address, key, peer, kind).await?))
         })
@@ -111,7 +147,9 @@ impl Network for Impairment {
 
 struct Route {
     shared: Arc<Shared>,
+    link: LinkId,
     peer: Peer,
+    is_distant: bool,
     damaged: AtomicBool,
 }
 
@@ -131,18 +169,59 @@ impl Route {
         if self.damaged.load(Relaxed) { Err(io::ErrorKind::ConnectionReset.into()) } else { Ok(true) }
     }
 
-    /// When so many bytes will have left, if they must queue for that, and how long they then travel.
-    fn schedule(&self, bytes: usize) -> (Option<Time>, Duration) {
-        let Conditions { slow, delay, bytes_a_second, .. } = *self.shared.conditions.lock();
-        let departure = bytes_a_second.filter(|_| self.peer != Peer::Own).map(|rate| {
-            let mut clear_at = self.shared.clear_at.lock();
-            *clear_at = (*clear_at).max(self.shared.host.now() - BURST)
-                + Duration::from_secs_f64(bytes as f64 / rate);
-            *clear_at
-        });
-        let distance = if matches!(self.peer, Peer::Operator(_)) { delay } else { Duration::ZERO };
-        (departure, if self.is_within(slow) { distance + SLOW_BY } else { distance })
+    fn distance(&self) -> Duration {
+        if self.is_distant { self.shared.conditions.lock().delay } else { Duration::ZERO }
     }
+
+    /// How long a frame travels once it has left.
+    fn delay(&self) -> Duration {
+        let slow = self.shared.conditions.lock().slow;
+        if self.is_within(slow) { self.distance() + SLOW_BY } else { self.distance() }
+    }
+
+    /// The rate of the wire, if this link must share it.
+    fn bytes_a_second(&self) -> Option<f64> {
+        if self.peer == Peer::Own { None } else { self.shared.conditions.lock().bytes_a_second }
+    }
+
+    async fn await_room(&self, bytes_a_second: f64) {
+        let Shared { host, wire, .. } = &*self.shared;
+        loop {
+            let excess = wire.lock().backlog(host.now(), bytes_a_second, self.link) - SEND_BUFFER_BYTES;
+            if excess <= 0.0 {
+                return;
+            }
+            host.sleep(Duration::from_secs_f64(excess / bytes_a_second)).await;
+        }
+    }
+
+    async fn await_arrival(&self, parcel: &Parcel) {
+        let Shared { host, wire, .. } = &*self.shared;
+        loop {
+            let departure = match &parcel.leaving {
+                Leaving::At(time) => Departure::At(*time),
+                Leaving::OnWire { passage, bytes_a_second } => {
+                    wire.lock().departure(host.now(), *bytes_a_second, passage)
+                }
+            };
+            match departure {
+                Departure::At(time) => return host.sleep_until(time + parcel.delay).await,
+                Departure::NotBefore(time) => host.sleep_until(time + parcel.delay).await,
+            }
+        }
+    }
+}
+
+/// Frames that arrive together.
+struct Parcel {
+    frames: Vec<Bytes>,
+    leaving: Leaving,
+    delay: Duration,
+}
+
+enum Leaving {
+    At(Time),
+    OnWire { passage: Passage, bytes_a_second: f64 },
 }
 
 struct Inward {
@@ -169,33 +248,46 @@ impl Reader for Inward {
 struct Outward {
     route: Arc<Route>,
     direct: Option<Box<dyn Writer>>,
-    delayed: Option<mpsc::Sender<(Time, Vec<Bytes>)>>,
+    delayed: Option<mpsc::Sender<Parcel>>,
 }
 
 impl Outward {
-    async fn send(&mut self, frames: Vec<Bytes>) -> io::Result<()> {
-        let host = &self.route.shared.host;
-        let (departure, delay) = self.route.schedule(frames.iter().map(Bytes::len).sum());
-        if let Some(departure) = departure {
-            host.sleep_until(departure).await;
+    async fn enqueue(&mut self, parcel: Parcel) -> io::Result<()> {
+        if let Some(writer) = self.direct.take() {
+            self.delayed = Some(delay_line(self.route.clone(), writer));
         }
-        if let Some(writer) = self.direct.take_if(|_| !delay.is_zero()) {
-            self.delayed = Some(delay_line(host, writer));
-        }
-        match (&mut self.direct, &self.delayed) {
-            (Some(writer), _) => writer.write(frames).await,
-            (_, Some(queue)) if queue.send((host.now() + delay, frames)).await.is_ok() => Ok(()),
+        match &self.delayed {
+            Some(queue) if queue.send(parcel).await.is_ok() => Ok(()),
             _ => Err(io::ErrorKind::BrokenPipe.into()),
         }
     }
+
+    async fn put_on_wire(&mut self, frames: Vec<Bytes>, bytes_a_second: f64) -> io::Result<()> {
+        let route = self.route.clone();
+        let mut frames = frames.into_iter().peekable();
+        while let Some(first) = frames.next() {
+            let mut bytes = first.len();
+            let mut together = vec![first];
+            while let Some(frame) = frames.next_if(|frame| bytes + frame.len() <= PARCEL_BYTES) {
+                bytes += frame.len();
+                together.push(frame);
+            }
+            route.await_room(bytes_a_second).await;
+            let passage = route.shared.wire.lock().send(route.shared.host.now(), bytes_a_second, route.link, bytes);
+            let leaving = Leaving::OnWire { passage, bytes_a_second };
+            self.enqueue(Parcel { frames: together, leaving, delay: route.delay() }).await?;
+        }
+        Ok(())
+    }
 }
 
-fn delay_line(host: &Host, mut writer: Box<dyn Writer>) -> mpsc::Sender<(Time, Vec<Bytes>)> {
-    let ((queue, mut waiting), clock) = (mpsc::channel(1 << 14), host.clone());
+fn delay_line(route: Arc<Route>, mut writer: Box<dyn Writer>) -> mpsc::Sender<Parcel> {
+    let (queue, mut waiting) = mpsc::channel::<Parcel>(1 << 14);
+    let host = route.shared.host.clone();
     host.spawn(async move {
-        while let Some((arrival, frames)) = waiting.recv().await {
-            clock.sleep_until(arrival).await;
-            writer.write(frames).await?;
+        while let Some(parcel) = waiting.recv().await {
+            route.await_arrival(&parcel).await;
+            writer.write(parcel.frames).await?;
         }
         io::Result::Ok(())
     })
@@ -209,14 +301,17 @@ impl Writer for Outward {
             if !self.route.carries()? {
                 return Ok(());
             }
-            if self.route.shared.conditions.lock().bytes_a_second.is_none() {
-                return self.send(frames).await;
+            if let Some(bytes_a_second) = self.route.bytes_a_second() {
+                return self.put_on_wire(frames, bytes_a_second).await;
             }
-            // Frame by frame, links share the rate as they would a wire.
-            for frame in frames {
-                self.send(vec![frame]).await?;
+            let delay = self.route.delay();
+            if delay.is_zero()
+                && let Some(writer) = &mut self.direct
+            {
+                return writer.write(frames).await;
             }
-            Ok(())
+            let leaving = Leaving::At(self.route.shared.host.now());
+            self.enqueue(Parcel { frames, leaving, delay }).await
         })
     }
 }

@@ -8,6 +8,8 @@ mod director;
 mod fault;
 mod impairment;
 mod node;
+mod stall;
+mod wire;
 
 pub use node::obedient;
 
@@ -27,7 +29,7 @@ pub struct Arguments {
     #[arg(long = "fault", value_name = "KIND:OPERATOR[@SECONDS[+DURATION]]", help = fault_help())]
     #[arg(conflicts_with = "cluster")]
     faults: Vec<Fault>,
-    /// The round trip between operators
+    /// The round trip between operators, and between each bidder and each operator
     #[arg(long, value_name = "N", conflicts_with = "cluster", value_parser = clap::value_parser!(u32).range(..=60_000))]
     rtt_ms: Option<u32>,
     /// A cap on what each operator sends, in megabits a second, shared out evenly among its workers

@@ -4,7 +4,7 @@
 
 use super::{
     blackout::{Grid, Power},
-    impairment::{Conditions, Impairment},
+    impairment::{Conditions, Impairment},stall::{Stall, Staller},
 };
 use crate::{
     cheaters::Cheat,
@@ -30,6 +30,7 @@ pub struct Orders {
     pub conditions: Conditions,
     pub power: Power,
     pub cheats: Vec<Cheat>,
+    pub stalls: Vec<Staller>,
 }
 
 /// Makes, of the real host, the one that a node runs on.
@@ -48,14 +49,18 @@ fn obey(host: &Host, identity: Identity, orders: PathBuf) -> Result<Host> {
     let (impairment, impaired) = Impairment::wrap(&wired, identity.clone());
     let (interceptor, obedient) =
         Interceptor::wrap(&impaired, identity).context("the key is no operator's")?;
-    let mut cheating = Vec::new();
+    let mut cheating = (Vec::new(), Vec::new());
     let mut read = move || {
-        let Orders { conditions, power, cheats } = serde_json::from_slice(&std::fs::read(&orders)?)?;
+        let Orders { conditions, power, cheats, stalls } = serde_json::from_slice(&std::fs::read(&orders)?)?;
         impairment.set(conditions);
         grid.set(power);
-        if cheats != cheating {
-            interceptor.set_meddlers(cheats.iter().map(|cheat| cheat.meddler()).collect());
-            cheating = cheats;
+        if cheats != cheating.0 || stalls != cheating.1 {
+            let mut meddlers: Vec<_> = cheats.iter().map(|cheat| cheat.meddler()).collect();
+            for staller in &stalls {
+                meddlers.push(Box::new(Stall::new(staller.clone())));
+            }
+            interceptor.set_meddlers(meddlers);
+            cheating = (cheats, stalls);
         }
         anyhow::Ok(())
     };
