@@ -3,15 +3,21 @@ import math
 import statistics
 
 OURS, OTHERS = "#0b6bcb", "#8b949e"
-WAITS = [
+APART = [
+    ("Bulkhead, two operators dead", "bulkhead", "60ms-dead"),
+    ("Bulkhead, two slow", "bulkhead", "60ms-slow"),
+    ("Bulkhead, two lying", "bulkhead", "60ms-lying"),
+    ("Bulkhead, a stalled leader and one dead", "bulkhead", "60ms-stalled"),
+    ("Bulkhead, all healthy", "bulkhead", "60ms-healthy"),
+    ("its first working version, two dead", "baseline", "60ms-dead"),
+    ("Bulkhead, 5x the bids, cold, two dead", "bulkhead", "60ms-5x-bids-dead"),
+    ("Bulkhead, 5x the bids, cold, two lying", "bulkhead", "60ms-5x-bids-lying"),
+    ("everything secret-shared (--naive)", "bulkhead", "60ms-naive"),
+]
+TOGETHER = [
     ("Bulkhead, all healthy", "bulkhead", "healthy"),
     ("Bulkhead, two operators dead", "bulkhead", "dead"),
-    ("Bulkhead, two slow", "bulkhead", "slow"),
-    ("Bulkhead, two lying", "bulkhead", "lying"),
     ("its first working version, two dead", "baseline", "dead"),
-    ("Bulkhead, 5x the bids, cold, two dead", "bulkhead", "5x-bids-dead"),
-    ("Bulkhead, 60 ms apart, two dead", "bulkhead", "60ms-dead"),
-    ("everything secret-shared (--naive)", "bulkhead", "naive"),
     ("MP-SPDZ, all healthy, whole run", "mp-spdz", "flat-out"),
 ]
 COSTS = [
@@ -30,7 +36,7 @@ def text(x, y, words, extra=""):
 
 def panel(top, title, rows, runs, figure, unit):
     """Returns the panel's shapes, and where it ends."""
-    rows = [(label, [value / unit for value in runs[system, case][figure]]) for label, system, case in rows if (system, case) in runs]
+    rows = [(label, [value / unit for value in runs[system, case][figure]]) for label, system, case in rows if runs.get((system, case), {}).get(figure)]
     if not rows:
         return [], top
     low = math.floor(math.log10(min(min(values) for _, values in rows)))
@@ -54,7 +60,9 @@ def panel(top, title, rows, runs, figure, unit):
 
 
 def draw(runs):
-    waits, top = panel(24, "From the close to a verified result (p99): 2,000 auctions, 400,000 bids", WAITS, runs, "result_ms", 1000)
+    title = "From the close to a verified result (p99): 2,000 auctions, 400,000 bids, 60 ms apart at 1 Gbit/s"
+    apart, top = panel(24, title, APART, runs, "result_ms", 1000)
+    together, top = panel(top, "The same on one machine, with no delay", TOGETHER, runs, "result_ms", 1000)
     costs, top = panel(top, "Processor time for that round, all seven operators together", COSTS, runs, "cpu_s", 1)
     head = f'<svg xmlns="http://www.w3.org/2000/svg" width="{WIDTH}" height="{top - ROW}" font-family="sans-serif" font-size="13">'
-    return "\n".join([head, '<rect width="100%" height="100%" fill="white"/>', *waits, *costs, "</svg>\n"])
+    return "\n".join([head, '<rect width="100%" height="100%" fill="white"/>', *apart, *together, *costs, "</svg>\n"])

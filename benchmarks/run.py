@@ -2,111 +2,107 @@
 """Runs the benchmark, checks every result against the oracle, and redraws the README's chart.
 
 Each run appends one line to the results file, and the table and the chart show all the lines in it.
+A run that does not count is noted with the reason, gives no figures, and makes the exit code 1.
 """
 import argparse
+import fnmatch
 import json
-import os
 import random
-import resource
 import statistics
 import subprocess
 import sys
 import tempfile
-import time
 from collections import defaultdict
-from datetime import datetime
 from pathlib import Path
 
 import chart
 import rivals
+from cases import CASES
+from measure import ROOT, STEPS, Refused, System, Unsupported, measure
 
-ROOT = Path(__file__).resolve().parent.parent
-WINDOW = "--window 60"
-DEAD = "--fault kill:leader@0 --fault kill:3"
-SLOW = "--fault slow:0 --fault slow:1"
-LYING = "--fault lie:0 --fault lie:4"
-FAR = "--rtt-ms 60 --mbit 1000"
-
-# name: (rule, arguments of generate.py, arguments of bulkhead-lab run)
-CASES = {
-    "healthy": ("lane", "", WINDOW),
-    "dead": ("lane", "", f"{WINDOW} {DEAD}"),
-    "slow": ("lane", "", f"{WINDOW} {SLOW}"),
-    "lying": ("lane", "", f"{WINDOW} {LYING}"),
-    "flat-out": ("lane", "", ""),
-    "5x-bids-dead": ("lane", "--bids 1000", f"{WINDOW} --cold {DEAD}"),
-    "5x-bids-slow": ("lane", "--bids 1000", f"{WINDOW} --cold {SLOW}"),
-    "5x-bids-lying": ("lane", "--bids 1000", f"{WINDOW} --cold {LYING}"),
-    "5x-auctions-dead": ("lane", "--auctions 10000", f"{WINDOW} --cold {DEAD}"),
-    "60ms-dead": ("lane", "", f"{WINDOW} {FAR} {DEAD}"),
-    "60ms-5x-dead": ("lane", "--bids 1000", f"{WINDOW} {FAR} --cold {DEAD}"),
-    "singly": ("lane", "", "--window 200 --singly"),
-    "capacity": ("capacity", "", WINDOW),
-    "market": ("market", "", WINDOW),
-    "score": ("business/score", "", WINDOW),
-    "20-rounds": ("lane", "--rounds 20", "--window 10"),
-    "naive": ("lane", "", "--naive"),
-    "60ms-naive": ("lane", "", f"--naive {FAR}"),
-    "clear": ("lane", "", None),
-}
-STEPS = ["agreed", "computed", "published"]
-FIGURES = ["result_ms", *(f"{step}_ms" for step in STEPS), "receipt_ms", "cpu_s", "sent_mb", "rss_mb", "unsaved"]
+FIGURES = ["result_ms", *(f"{step}_ms" for step in STEPS), "receipt_ms", "sheet_ms"]
+FIGURES += ["exchanges", "products_m", "cpu_s", "sent_mb", "rss_mb", "unsaved"]
 
 
-def python(script, *arguments):
-    subprocess.run([sys.executable, "-B", ROOT / "acceptance" / script, *arguments], check=True, stdout=subprocess.DEVNULL)
+def matching_cases(pattern):
+    names = fnmatch.filter(CASES, pattern)
+    if not names:
+        raise argparse.ArgumentTypeError(f"no case is called {pattern}")
+    return names
 
 
-def measure(case, checkout, seed, scratch):
-    rule, generate, options = CASES[case]
-    traffic, oracle = ("lane", "score_oracle.py") if case == "score" else (rule, "oracle.py")
-    workload, out = scratch / "-".join([traffic, *generate.split()]), scratch / "out"
-    program, binaries = checkout / "examples" / f"{rule}.bh", checkout / "target" / "release"
-    if not workload.exists():
-        python("generate.py", workload, "--rule", traffic, "--seed", str(seed), *generate.split())
-    if options is None:
-        return in_the_clear(binaries / "bulkhead", program, workload, scratch / "clear.jsonl")
-
-    command = [binaries / "bulkhead-lab", "run", program, workload, "--out", out, *options.split()]
-    logging = os.environ | {"BULKHEAD_LOG": "info,bulkhead_worker::shard=debug"}
-    subprocess.run(command, check=True, env=logging, stdout=subprocess.DEVNULL, stderr=(scratch / "log").open("w"))
-    python(oracle, out / "agreed", out / "results.jsonl")
-    report = json.loads((out / "report.json").read_text())
-    return {
-        "result_ms": round(report["close_to_result_ms"]["p99"]),
-        **steps(out),
-        "receipt_ms": round(report["receipt_ms"]["p99"], 1),
-        "cpu_s": round(report["operator_cpu_s"], 1),
-        "sent_mb": round(report["operator_sent_bytes"] / 1e6),
-        "rss_mb": round(report["operator_peak_rss_bytes"] / 1e6),
-        "unsaved": report["bids_sent"] - report["bids_saved"],
-    }
+def read_arguments():
+    parser = argparse.ArgumentParser(description=__doc__, epilog=f"cases: {' '.join(CASES)}")
+    parser.add_argument("--cases", nargs="*", type=matching_cases, default=[list(CASES)], metavar="CASE", help="names, or patterns like '60ms-5x-*'")
+    parser.add_argument("--once", action="store_true", help="run each case once, write no file, and end with a short line for each")
+    parser.add_argument("--repeats", type=int, default=3, help="runs of each case, each on a new seed (default: 3)")
+    parser.add_argument("--seed", type=int, default=random.randrange(10**6), help="the first run's seed")
+    parser.add_argument("--checkout", type=Path, default=ROOT, help="the Bulkhead to build and measure")
+    parser.add_argument("--binaries", type=Path, help="a folder with that checkout's programs, if they are built already")
+    parser.add_argument("--baseline", type=Path, help="a checkout of the baseline, to alternate with")
+    parser.add_argument("--older", type=Path, action="append", default=[], help="another checkout to alternate with, named after its folder")
+    parser.add_argument("--traffic", default="", help="with --once, more arguments for generate.py, such as '--auctions 50'")
+    parser.add_argument("--mp-spdz", type=Path, help="an MP-SPDZ with sy-shamir-party.x built; see README.md")
+    parser.add_argument("--mpyc", type=Path, help="a Python that has mpyc and numpy")
+    parser.add_argument("--results", type=Path, default=ROOT / "benchmarks" / "results.jsonl")
+    parser.add_argument("--keep", action="store_true", help="add to the results file instead of starting it anew")
+    parser.add_argument("--chart", type=Path, default=ROOT / "docs" / "benchmark.svg")
+    args = parser.parse_args()
+    if args.traffic and not args.once:
+        parser.error("--traffic makes other cases than those in the results file, so it needs --once")
+    args.cases = list(dict.fromkeys(name for names in args.cases for name in names))
+    return args
 
 
-def steps(out):
-    """How long after the first round's close the first worker took each step."""
-    with (out / "history.jsonl").open() as history:
-        close_s = json.loads(next(line for line in history if '"event":"closes"' in line))["close_us"] / 1e6
-    lines = sorted(line for log in out.glob("disks/*/worker-*.log") for line in log.read_text().splitlines())
-    firsts = {step: next((line for line in lines if f": {step} shard=" in line), None) for step in STEPS}
-    times = {step: datetime.fromisoformat(f"{line[:26]}+00:00").timestamp() for step, line in firsts.items() if line}
-    return {f"{step}_ms": round(1000 * (time_s - close_s)) for step, time_s in times.items()}
+def build(name, checkout):
+    subprocess.run(["cargo", "build", "--release", "--quiet"], cwd=checkout, check=True)
+    return System(name, checkout.resolve(), checkout.resolve() / "target" / "release")
 
 
-def in_the_clear(bulkhead, program, workload, results):
-    """The central program, reading its workload included."""
-    before, start = resource.getrusage(resource.RUSAGE_CHILDREN), time.monotonic()
-    subprocess.run([bulkhead, "eval", program, workload], check=True, stdout=results.open("w"))
-    figures = rivals.figures_since(before, start)
-    python("oracle.py", workload, results)
-    return figures
+def prepare_systems(args):
+    if not args.cases:
+        return []
+    systems = [build("baseline", args.baseline)] if args.baseline else []
+    systems += [build(checkout.resolve().name, checkout) for checkout in args.older]
+    if args.binaries:
+        return [*systems, System("bulkhead", args.checkout.resolve(), args.binaries.resolve())]
+    return [*systems, build("bulkhead", args.checkout)]
+
+
+def play(args, systems, seed):
+    """Yields a line of the results file for each case and system."""
+    # Not in the system's folder for such things, which may be in memory, where a sync costs nothing.
+    target = args.checkout.resolve() / "target"
+    target.mkdir(exist_ok=True)
+    with tempfile.TemporaryDirectory(dir=target) as scratch:
+        for case in args.cases:
+            for system in systems:
+                try:
+                    figures = measure(system, CASES[case], seed, Path(scratch), args.traffic)
+                except Refused as reason:
+                    figures = {"refused": str(reason)}
+                except Unsupported as reason:
+                    figures = {"skipped": str(reason)}
+                yield {"system": system.name, "case": case, "seed": seed} | figures
+    if args.mp_spdz:
+        yield {"system": "mp-spdz", "case": "flat-out", "seed": None} | rivals.mp_spdz(args.mp_spdz.resolve())
+    if args.mpyc:
+        yield {"system": "mpyc", "case": "300-auctions", "seed": None} | rivals.mpyc(args.mpyc, auctions=300)
+
+
+def short(line):
+    words = [line["system"], line["case"], f"seed={line['seed']}"]
+    words += [f"{name}={line[name]:g}" for name in FIGURES if name in line]
+    words += [f"({note})" for note in line.get("notes", [])]
+    words += [f"{fate.upper()}: {line[fate].splitlines()[-1][-150:]}" for fate in ["refused", "skipped"] if fate in line]
+    return " ".join(words)
 
 
 def summarise(path):
     """For each system and case, each figure's values over its runs."""
     runs = defaultdict(lambda: defaultdict(list))
     for line in map(json.loads, path.read_text().splitlines()):
-        for figure in line.keys() & FIGURES:
+        for figure in line.keys() & {*FIGURES, "refused", "notes"}:
             runs[line["system"], line["case"]][figure].append(line[figure])
     return runs
 
@@ -116,54 +112,36 @@ def table(runs):
         spread = f" ({min(values):g} to {max(values):g})" if len(set(values)) > 1 else ""
         return f"{statistics.median(values):g}{spread}" if values else ""
 
-    rows = [["system", "case", "runs", *FIGURES], ["---"] * (3 + len(FIGURES))]
+    head = ["system", "case", "runs", "refused", *FIGURES, "notes"]
+    rows = [head, ["---"] * len(head)]
     for (system, case), figures in runs.items():
-        rows.append([system, case, str(len(figures["result_ms"])), *(cell(figures[name]) for name in FIGURES)])
+        counts = [str(len(figures["result_ms"])), str(len(figures["refused"]))]
+        notes = sorted({note for notes in figures["notes"] for note in notes})
+        rows.append([system, case, *counts, *(cell(figures[name]) for name in FIGURES), "; ".join(notes)])
     return "\n".join(f"| {' | '.join(row)} |" for row in rows)
 
 
 def main():
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
-    parser.add_argument("--cases", nargs="*", choices=CASES, default=list(CASES), metavar="CASE", help=", ".join(CASES))
-    parser.add_argument("--repeats", type=int, default=3, help="runs of each case, each on a new seed")
-    parser.add_argument("--seed", type=int, default=random.randrange(10**6), help="the first run's seed")
-    parser.add_argument("--checkout", type=Path, default=ROOT, help="the Bulkhead to build and measure")
-    parser.add_argument("--baseline", type=Path, help="a checkout of the baseline, to alternate with")
-    parser.add_argument("--mp-spdz", type=Path, help="an MP-SPDZ with sy-shamir-party.x built; see README.md")
-    parser.add_argument("--mpyc", type=Path, help="a Python that has mpyc and numpy")
-    parser.add_argument("--results", type=Path, default=ROOT / "benchmarks" / "results.jsonl")
-    parser.add_argument("--keep", action="store_true", help="add to the results file instead of starting it anew")
-    parser.add_argument("--chart", type=Path, default=ROOT / "docs" / "benchmark.svg")
-    args = parser.parse_args()
+    args = read_arguments()
+    systems = prepare_systems(args)
+    if not args.once and not args.keep:
+        args.results.write_text("")
+    lines = []
+    for seed in range(args.seed, args.seed + (1 if args.once else args.repeats)):
+        for line in play(args, systems, seed):
+            lines.append(line)
+            print(json.dumps(line), file=sys.stderr, flush=True)
+            if not args.once:
+                with args.results.open("a") as results:
+                    print(json.dumps(line), file=results)
 
-    checkouts = {"baseline": args.baseline, "bulkhead": args.checkout}
-    checkouts = {system: path.resolve() for system, path in checkouts.items() if path and args.cases}
-    for checkout in checkouts.values():
-        subprocess.run(["cargo", "build", "--release", "--quiet"], cwd=checkout, check=True)
-
-    with args.results.open("a" if args.keep else "w") as results:
-
-        def note(system, case, seed, figures):
-            line = json.dumps({"system": system, "case": case, "seed": seed} | figures)
-            print(line, file=results, flush=True)
-            print(line, file=sys.stderr)
-
-        for seed in range(args.seed, args.seed + args.repeats):
-            with tempfile.TemporaryDirectory(dir=ROOT / "target") as scratch:
-                for case in args.cases:
-                    for system, checkout in checkouts.items():
-                        try:
-                            note(system, case, seed, measure(case, checkout, seed, Path(scratch)))
-                        except subprocess.CalledProcessError as error:
-                            sys.exit(f"{error}\n{Path(scratch, 'log').read_text()[-1000:]}")
-            if args.mp_spdz:
-                note("mp-spdz", "flat-out", None, rivals.mp_spdz(args.mp_spdz.resolve()))
-            if args.mpyc:
-                note("mpyc", "300-auctions", None, rivals.mpyc(args.mpyc, auctions=300))
-
-    runs = summarise(args.results)
-    args.chart.write_text(chart.draw(runs))
-    print(table(runs))
+    if args.once:
+        print("\n".join(map(short, lines)))
+    else:
+        runs = summarise(args.results)
+        args.chart.write_text(chart.draw(runs))
+        print(table(runs))
+    sys.exit(1 if any("refused" in line for line in lines) else 0)
 
 
 if __name__ == "__main__":

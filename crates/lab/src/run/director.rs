@@ -5,7 +5,7 @@ use super::{
     fault::{Fault, Group, Kind, Target},
     impairment::{Conditions, Impairment, Reach},
     node::{ORDERS_CHANGED, ORDERS_VARIABLE, Orders},
- stall::Staller,
+    stall::Staller,
 };
 use anyhow::{Context, Result, ensure};
 use bulkhead_harness::{
@@ -151,7 +151,9 @@ impl Saboteur {
         let at = || scene.host.now().unix_micros;
         let mut victims;
         if kind == Kind::Stall {
-            victims = self.victims(scene, if target == Target::Leader { Target::Group(Group::ALL) } else { target }).await?;
+            victims = self
+                .victims(scene, if target == Target::Leader { Target::Group(Group::ALL) } else { target })
+                .await?;
             victims.retain(|node| node.worker.is_none());
             tracing::info!(fault = ?kind, ?target, at = at(), "lies in wait");
         } else {
@@ -225,8 +227,13 @@ impl Saboteur {
                 Kind::Isolate => conditions.isolated = conditions.isolated.max(reach),
                 Kind::Slow => conditions.slow = conditions.slow.max(reach),
                 Kind::Cheat(cheat) => cheats.push(cheat),
-                Kind::Kill | Kind::Blackout | Kind::Partition | Kind::Pause | Kind::Stall | Kind::Wipe | Kind::Rollback => {
-                }
+                Kind::Kill
+                | Kind::Blackout
+                | Kind::Partition
+                | Kind::Pause
+                | Kind::Stall
+                | Kind::Wipe
+                | Kind::Rollback => {}
             }
         }
         let mut stalls = Vec::new();
@@ -305,7 +312,8 @@ impl Director for Saboteur {
                     self.back_up(scene, place).await?;
                 }
             }
-            for place in (0..self.faults.len()).filter(|place| self.faults[*place].holds_from_the_ceremony()) {
+            for place in (0..self.faults.len()).filter(|place| self.faults[*place].holds_from_the_ceremony())
+            {
                 self.strike(scene, place).await?;
                 scene.host.sleep(TIME_TO_OBEY).await;
             }

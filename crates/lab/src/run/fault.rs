@@ -99,7 +99,8 @@ impl Kind {
             ("isolate", Self::Isolate),
             ("partition", Self::Partition),
             ("blackout", Self::Blackout),
-            ("slow", Self::Slow),("stall", Self::Stall),
+            ("slow", Self::Slow),
+            ("stall", Self::Stall),
             ("wipe", Self::Wipe),
             ("rollback", Self::Rollback),
         ];

@@ -1,6 +1,9 @@
 //! A network that is slow, narrow or cut off, over one that is not.
 
-use super::{fault::Group, wire::{Departure, LinkId, Passage, Wire}};
+use super::{
+    fault::Group,
+    wire::{Departure, LinkId, Passage, Wire},
+};
 use crate::intercept::{Door, Identity, Peer};
 use bulkhead_host::{
     Host, LinkKind,
@@ -273,7 +276,8 @@ impl Outward {
                 together.push(frame);
             }
             route.await_room(bytes_a_second).await;
-            let passage = route.shared.wire.lock().send(route.shared.host.now(), bytes_a_second, route.link, bytes);
+            let passage =
+                route.shared.wire.lock().send(route.shared.host.now(), bytes_a_second, route.link, bytes);
             let leaving = Leaving::OnWire { passage, bytes_a_second };
             self.enqueue(Parcel { frames: together, leaving, delay: route.delay() }).await?;
         }

@@ -4,7 +4,8 @@
 
 use super::{
     blackout::{Grid, Power},
-    impairment::{Conditions, Impairment},stall::{Stall, Staller},
+    impairment::{Conditions, Impairment},
+    stall::{Stall, Staller},
 };
 use crate::{
     cheaters::Cheat,

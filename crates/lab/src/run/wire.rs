@@ -107,7 +107,10 @@ mod tests {
         let bulk = wire.send(at(0), RATE, 0, 100 * 1024);
         let behind_it = wire.send(at(0), RATE, 0, 1024);
         let small = wire.send(at(10), RATE, 1, 1024);
-        assert_eq!(wire.departure(at(11), RATE, &small), Departure::NotBefore(at(11) + Duration::from_millis(500)));
+        assert_eq!(
+            wire.departure(at(11), RATE, &small),
+            Departure::NotBefore(at(11) + Duration::from_millis(500))
+        );
         assert_eq!(wire.departure(at(500), RATE, &small), Departure::At(at(12)));
         assert_eq!(wire.departure(at(500), RATE, &bulk), Departure::At(at(101)));
         assert_eq!(wire.departure(at(500), RATE, &behind_it), Departure::At(at(102)));

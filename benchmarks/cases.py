@@ -1,0 +1,80 @@
+"""The benchmark's cases: a rule, its traffic, and the network and faults that it is played under."""
+from dataclasses import dataclass
+
+WINDOW = "--window 60"
+APART = f"{WINDOW} --rtt-ms 60 --mbit 1000"
+VERY_FAR = f"{WINDOW} --rtt-ms 2000 --mbit 1000 --patience 3600"
+# "Two faulty" is the worst of these four.
+FAULTS = {
+    "dead": "--fault kill:leader@0 --fault kill:3",
+    "slow": "--fault slow:0 --fault slow:1",
+    "lying": "--fault lie:0 --fault lie:4",
+    "stalled": "--fault stall:leader@0 --fault kill:3",
+}
+BURSTS = {"5x-bids": "--bids 1000", "5x-auctions": "--auctions 10000"}
+RULES = ["lane", "capacity", "market", "tender"]
+# The cost model picks circuits of two-input gates for a network whose round trips cost little.
+NARROW = "--for-rtt-ms 1"
+
+
+@dataclass(frozen=True)
+class Case:
+    rule: str
+    # Arguments of `bulkhead-lab run`, or None for the central program alone.
+    options: str | None
+    # Arguments of generate.py.
+    traffic: str = ""
+    # A run counts only if every bid that was due so long before the close is saved.
+    margin_ms: int = 250
+    # One carrier sends so many of its bids at one moment of the closing rush.
+    sheet_bids: int = 0
+
+    def option(self, name):
+        words = (self.options or "").split()
+        return words[words.index(name) + 1] if name in words else None
+
+
+def all_cases():
+    cases = {"60ms-healthy": Case("lane", APART)}
+    for fault, options in FAULTS.items():
+        cases[f"60ms-{fault}"] = Case("lane", f"{APART} {options}")
+    for burst, traffic in BURSTS.items():
+        for fault, options in FAULTS.items():
+            cases[f"60ms-{burst}-{fault}"] = Case("lane", f"{APART} --cold {options}", traffic)
+    for rule in RULES[1:]:
+        cases[f"60ms-{rule}-healthy"] = Case(rule, APART)
+        for fault, options in FAULTS.items():
+            cases[f"60ms-{rule}-{fault}"] = Case(rule, f"{APART} {options}")
+    for rule in RULES:
+        # A bid that is still on its way at the close cannot be saved, so the margin grows by the delay.
+        cases[f"1s-{rule}"] = Case(rule, VERY_FAR, margin_ms=1_250)
+    cases["60ms-sheet"] = Case("lane", APART, sheet_bids=45_000)
+
+    # What wide gates and the processor's instructions buy, and what they cost.
+    cases["60ms-narrow-dead"] = Case("lane", f"{APART} {NARROW} {FAULTS['dead']}")
+    for kernels in ["avx2", "portable"]:
+        cases[f"60ms-{kernels}-dead"] = Case("lane", f"{APART} --kernels {kernels} {FAULTS['dead']}")
+        cases[f"60ms-narrow-{kernels}-dead"] = Case("lane", f"{APART} {NARROW} --kernels {kernels} {FAULTS['dead']}")
+    cases["60ms-naive"] = Case("lane", "--naive --rtt-ms 60 --mbit 1000")
+
+    # On one machine, with no delay.
+    cases["healthy"] = Case("lane", WINDOW)
+    for fault, options in FAULTS.items():
+        cases[fault] = Case("lane", f"{WINDOW} {options}")
+    for fault in ["dead", "slow", "lying"]:
+        cases[f"5x-bids-{fault}"] = Case("lane", f"{WINDOW} --cold {FAULTS[fault]}", BURSTS["5x-bids"])
+    return cases | {
+        "5x-auctions-dead": Case("lane", f"{WINDOW} --cold {FAULTS['dead']}", BURSTS["5x-auctions"]),
+        "sheet": Case("lane", WINDOW, sheet_bids=45_000),
+        "flat-out": Case("lane", ""),
+        "singly": Case("lane", "--window 200 --singly"),
+        "capacity": Case("capacity", WINDOW),
+        "market": Case("market", WINDOW),
+        "score": Case("business/score", WINDOW),
+        "20-rounds": Case("lane", "--window 10", "--rounds 20"),
+        "naive": Case("lane", "--naive"),
+        "clear": Case("lane", None),
+    }
+
+
+CASES = all_cases()
