@@ -26,6 +26,9 @@ a bidder no more than its choice of an auction does, so keys of `group_by` are n
 
 ## What it leaves
 
+This is how the first version stood. An [independent attack](122-attacking-the-compilers-mends.md) then got past it in seven ways,
+and the rule now follows groups too, and lets a sender's own bids meet.
+
 One party's open input beside sealed bids is taken for an announcement, so a lot that is drawn from Alice's open number and
 Bob's sealed one is Bob's to choose. The checker cannot tell that from public terms and sealed offers. `docs/labels.md` says so.
 

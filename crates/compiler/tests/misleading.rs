@@ -108,3 +108,60 @@ fn whoever_makes_a_loop_run_sways_what_it_releases() {
         with_bids("let drawn = random(u8); for _ in bids { let shown = declassify drawn to {read: all}; }");
     assert!(sways(&first(&text, "declassify")).contains(&["any Carrier", "presence", "bids"]));
 }
+
+#[test]
+fn a_variable_does_not_pass_for_the_sender_of_a_bid() {
+    for keyword in ["sender", "each"] {
+        let text = format!(
+            "committee 4 tolerating 1; family Carrier; party Alice; party Bob; program case(odd: bool) {{
+                input bids: [u32] once from Carrier {{read: sender, trust: sender}};
+                let {keyword} = if odd {{ Alice }} else {{ Bob }};
+                let spy = {keyword};
+                output bids to spy = declassify (endorse bids to {{trust: all}}) to {{read: spy}};
+            }}"
+        );
+        assert_text_and_page_say(&text, &format!("`bids` is sent to the party in the variable `{keyword}`."));
+        assert_eq!(first(&text, "declassify")["to"], format!("the party in the variable {keyword}"));
+    }
+}
+
+#[test]
+fn the_senders_of_one_input_do_not_pass_for_those_of_another() {
+    let text = "committee 4 tolerating 1; family Carrier; family Shipper; program case() {
+        input bids: [u32] once from Carrier {read: sender, trust: sender};
+        input asks: [bool] once from Shipper {read: sender, trust: sender};
+        let price = (endorse bids to {trust: all}).first().or_zero().value;
+        let told = asks.map(|ask| declassify price to {read: ask.sender});
+    }";
+    assert_eq!(first(text, "declassify")["to"], "the sender of that row of asks");
+}
+
+#[test]
+fn an_earlier_shipper_does_not_pass_for_this_one() {
+    let keyed_by = |key: &str| {
+        format!(
+            "committee 4 tolerating 1; family Shipper; program case(shipper: Shipper, lane: u32) {{
+                state per {key};
+                state last: u32 {{read: nobody, trust: all}} = 0;
+                input deposit: u32? from shipper {{read: shipper, trust: shipper}};
+                output last to shipper = declassify last to {{read: shipper}};
+                last = (endorse deposit to {{trust: all}}).or(0);
+            }}"
+        )
+    };
+    assert_text_and_page_say(
+        &keyed_by("lane"),
+        "whichever party was shipper then, in earlier rounds: by what",
+    );
+    let own = first(&keyed_by("shipper"), "declassify");
+    assert!(sways(&own).contains(&["shipper", "value", "deposit"]));
+}
+
+#[test]
+fn an_open_input_is_said_to_be_seen_before_the_close() {
+    let text = "committee 4 tolerating 1; family Carrier; program case() {
+        input cries: [u32] from Carrier {read: all, trust: sender};
+        output lowest to all = (endorse cries to {read: all, trust: all}).min_by(|cry| cry.value);
+    }";
+    assert_text_and_page_say(text, "It travels in the clear, so operators can read it before the close.");
+}

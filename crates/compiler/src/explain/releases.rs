@@ -301,6 +301,11 @@ impl Reporter<'_> {
             ReleaseKind::Abort => prose::shortened(&prose::blamed(excerpt)),
         };
         let text = match kind {
+            ReleaseKind::Input if gathered.audience.is_anyone() => format!(
+                "`{what}`, from {}, may be read by {to}. \
+                 It travels in the clear, so operators can read it before the close.",
+                givers_name(interface, place)
+            ),
             ReleaseKind::Input => {
                 format!("`{what}`, from {}, may be read by {to}.", givers_name(interface, place))
             }

@@ -48,6 +48,9 @@ pub fn sways(program: &Program, causes: &Causes) -> Vec<Sway> {
 
 fn of_round(program: &Program, causes: &BTreeSet<Cause>, in_earlier_rounds: bool) -> Vec<Sway> {
     let interface = &program.interface;
+    let named = |givers: &[Giver]| {
+        if in_earlier_rounds { earlier_parties(interface, givers) } else { parties(interface, givers) }
+    };
     let mut found: Vec<(usize, Sway)> = Vec::new();
     for &cause in causes {
         let (through, input, field) = match cause {
@@ -66,8 +69,8 @@ fn of_round(program: &Program, causes: &BTreeSet<Cause>, in_earlier_rounds: bool
         // Causes are sorted, so those of one input and one means are neighbours.
         if found.last().is_none_or(|(last_rank, last)| (*last_rank, last.through) != (rank, through)) {
             let who = match (through, input) {
-                (_, Some(input)) => parties(interface, &interface.inputs[input].givers),
-                (Means::Equivocation, _) => parties(interface, &interface.equivocation_aborts),
+                (_, Some(input)) => named(&interface.inputs[input].givers),
+                (Means::Equivocation, _) => named(&interface.equivocation_aborts),
                 (Means::Listing, _) => "whoever lists the auction".into(),
                 _ => "chance".into(),
             };
@@ -125,6 +128,17 @@ pub fn parties(interface: &Interface, givers: &[Giver]) -> String {
             party => party.name.clone(),
         },
         Giver::Parameter(word) => parameter_name(interface, word).to_owned(),
+    };
+    givers.iter().map(name).collect::<Vec<_>>().join(" or ")
+}
+
+/// A parameter outside the key of lasting state may have been another party in an earlier round.
+fn earlier_parties(interface: &Interface, givers: &[Giver]) -> String {
+    let name = |giver: &Giver| match *giver {
+        Giver::Parameter(word) if !interface.is_in_state_key(word) => {
+            format!("whichever party was {} then", parameter_name(interface, word))
+        }
+        _ => parties(interface, &[*giver]),
     };
     givers.iter().map(name).collect::<Vec<_>>().join(" or ")
 }

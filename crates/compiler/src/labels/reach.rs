@@ -1,4 +1,4 @@
-//! What follows from what, whatever the labels say. Lasting state is not followed into the next round.
+//! What follows from what, whatever the labels say. The caller says which flows count.
 
 use bulkhead_language::ir::{Program, Statement, Var};
 use std::collections::BTreeSet;

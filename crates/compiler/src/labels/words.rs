@@ -14,12 +14,25 @@ pub struct Words<'a> {
     program: &'a Program,
     /// What the source calls each thing that a principal may stand for.
     names: BTreeMap<Meaning, &'a str>,
-    senders: BTreeSet<Var>,
+    /// The senders of each input that several parties may give, with its name.
+    senders: BTreeMap<Var, &'a str>,
 }
+
+/// How a principal is known. The kinds are kept apart because a variable may be called `sender` or `each`.
+enum Called<'a> {
+    /// The sender of each bid for this input.
+    Sender(&'a str),
+    /// The party of each row of a table.
+    Each,
+    Name(String),
+}
+
+/// The words that mean something else in a label.
+const LABEL_KEYWORDS: [&str; 5] = ["sender", "each", "all", "nobody", "committee"];
 
 impl<'a> Words<'a> {
     pub fn new(program: &'a Program, labels: &Labels) -> Self {
-        let mut words = Self { program, names: BTreeMap::new(), senders: BTreeSet::new() };
+        let mut words = Self { program, names: BTreeMap::new(), senders: BTreeMap::new() };
         for (index, variable) in program.variables.iter().enumerate() {
             if let Some(name) = &variable.name {
                 words
@@ -29,8 +42,10 @@ impl<'a> Words<'a> {
             }
         }
         program.visit(|statement| {
-            if let Op::Input { .. } = statement.op {
-                words.senders.insert(statement.results[0]);
+            let Op::Input { input, .. } = statement.op else { return };
+            let senders = statement.results[0];
+            if labels.parties.origin(labels.parties.name(senders)) == Meaning::Variable(senders) {
+                words.senders.insert(senders, &program.interface.inputs[input].name);
             }
         });
         words
@@ -49,7 +64,7 @@ impl<'a> Words<'a> {
         }
         let terms = self.unconceded(readers).map(|coalition| {
             let members = coalition.members.iter().map(|member| match *member {
-                Member::This(party) => self.party(labels, party),
+                Member::This(party) => self.party_in_label(labels, party),
                 Member::Any(role) => self.role(role).into(),
                 Member::Every(role) => format!("all of {}", self.role(role)),
             });
@@ -66,7 +81,7 @@ impl<'a> Words<'a> {
         let several = self.unconceded(corrupters).count() > 1;
         let terms = self.unconceded(corrupters).map(|coalition| {
             let members = coalition.members.iter().map(|member| match *member {
-                Member::This(party) => self.party(labels, party),
+                Member::This(party) => self.party_in_label(labels, party),
                 Member::Any(role) => format!("all of {}", self.role(role)),
                 Member::Every(role) => self.role(role).into(),
             });
@@ -88,14 +103,7 @@ impl<'a> Words<'a> {
 
     pub fn coalition(&self, labels: &Labels, coalition: &Coalition) -> String {
         let members = coalition.members.iter().map(|member| match *member {
-            Member::This(party) => match self.party(labels, party).as_str() {
-                "sender" => "the bid's sender".into(),
-                "each" => "the row's own party".into(),
-                name if self.is_impostor(labels, party, name) => {
-                    format!("whichever party the program calls `{name}` in place of the real one")
-                }
-                name => format!("`{name}`"),
-            },
+            Member::This(party) => self.party_in_prose(labels, party),
             Member::Any(role) => format!("any {}", self.role(role)),
             Member::Every(role) => format!("every {} together", self.role(role)),
         });
@@ -125,16 +133,42 @@ impl<'a> Words<'a> {
         &self.program.interface.roles[usize::from(role)].name
     }
 
-    fn party(&self, labels: &Labels, party: Principal) -> String {
+    fn party_in_label(&self, labels: &Labels, party: Principal) -> String {
+        match self.called(labels, party) {
+            Called::Sender(_) => "sender".into(),
+            Called::Each => "each".into(),
+            Called::Name(name) if LABEL_KEYWORDS.contains(&name.as_str()) => format!("the variable {name}"),
+            Called::Name(name) => name,
+        }
+    }
+
+    fn party_in_prose(&self, labels: &Labels, party: Principal) -> String {
+        match self.called(labels, party) {
+            Called::Sender(input) if self.senders.len() > 1 => format!("the sender of that row of `{input}`"),
+            Called::Sender(_) => "the bid's sender".into(),
+            Called::Each => "the row's own party".into(),
+            Called::Name(name) if LABEL_KEYWORDS.contains(&name.as_str()) => {
+                format!("the party in the variable `{name}`")
+            }
+            Called::Name(name) if self.is_impostor(labels, party, &name) => {
+                format!("whichever party the program calls `{name}` in place of the real one")
+            }
+            Called::Name(name) => format!("`{name}`"),
+        }
+    }
+
+    fn called(&self, labels: &Labels, party: Principal) -> Called<'a> {
         let meaning = labels.parties.origin(labels.parties.party_of(party));
         match (meaning, self.names.get(&meaning)) {
-            (Meaning::Variable(var), _) if self.senders.contains(&var) => "sender".into(),
+            (Meaning::Variable(var), _) if self.senders.contains_key(&var) => {
+                Called::Sender(self.senders[&var])
+            }
             (Meaning::Constant(word), _) => match self.program.interface.roles.get(word as u8 as usize) {
-                Some(role) if !role.family => role.name.clone(),
-                _ => self.program.interface.party_name(Party::from_word(word)),
+                Some(role) if !role.family => Called::Name(role.name.clone()),
+                _ => Called::Name(self.program.interface.party_name(Party::from_word(word))),
             },
-            (_, Some(name)) => (*name).into(),
-            (_, None) => "each".into(),
+            (_, Some(name)) => Called::Name((*name).into()),
+            (_, None) => Called::Each,
         }
     }
 }
