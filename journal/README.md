@@ -99,3 +99,4 @@ If you read only five, read 01, 21, 33, 40 and 71.
 | [118](118-a-budget-for-decoding.md) | A budget for decoding, and two smaller holes |
 | [119](119-a-model-that-runs-the-real-intake.md) | A model that runs the real intake |
 | [115](115-no-round-is-too-large.md) | No round is too large |
+| [122](122-attacking-the-compilers-mends.md) | Attacking the compiler's mends |

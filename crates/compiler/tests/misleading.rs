@@ -165,3 +165,15 @@ fn an_open_input_is_said_to_be_seen_before_the_close() {
     }";
     assert_text_and_page_say(text, "It travels in the clear, so operators can read it before the close.");
 }
+
+#[test]
+fn a_row_that_is_addressed_to_another_does_not_pass_for_the_bidders_own() {
+    let audience = |party: &str| {
+        let table = format!("bids.by_party(|bid| {party}, |_, own| own.sum_by(|bid| bid.price))");
+        let text = with_bids(&format!("output totals to each = declassify {table} to {{read: each}};"));
+        first(&text, "declassify")["to"].clone()
+    };
+    assert_eq!(audience("bid.sender"), "the row's own party");
+    let rival = "if bid.slot == 1 { bid.sender } else { bids[0].sender }";
+    assert_eq!(audience(rival), "whichever party the program puts in that row");
+}

@@ -185,7 +185,13 @@ impl Analysis<'_> {
             size.depth = self.depth();
             size.lists.resize(ty.depth.into(), Lists::default());
             let scalars = size.lists.last().map_or(self.lanes(), |lists| lists.rows);
-            size.largest = if ty.scalar.is_signed() { u64::MAX } else { size.largest.min(ty.scalar.mask()) };
+            if ty.scalar.is_signed() {
+                // A negative number is a huge one once it is cast back, however small it was before.
+                size.largest = u64::MAX;
+                size.sum = u64::MAX;
+            } else {
+                size.largest = size.largest.min(ty.scalar.mask());
+            }
             size.sum = size.sum.min(scalars.saturating_mul(size.largest));
             bytes = bytes.saturating_add(self.note_rows(var, &size));
             self.sizes[var.index()] = size;
@@ -377,8 +383,7 @@ impl Analysis<'_> {
                     let turns_left = if is_steady { turns - turn } else { u64::MAX };
                     *length = length.saturating_add(added.saturating_mul(turns_left));
                 }
-                // The last turn works on the longest lists.
-                self.turn(body, &mut carried, &rows);
+                self.last_turns(body, &mut carried, &rows, &growth);
                 break;
             }
             last_growth = growth;
@@ -387,6 +392,29 @@ impl Analysis<'_> {
         self.footprint.turns =
             turns_before.saturating_add(turns.saturating_mul(inner_turns.saturating_add(1)));
         carried
+    }
+
+    /// The last turn works on the longest lists. It also tests the guess that each length grows at its `rate`: a
+    /// list that began long may only now be overtaken by one that it copies, and then its own readers grow too.
+    fn last_turns(&mut self, body: &Block, carried: &mut [Size], rows: &[Size], rates: &[u64]) {
+        let mut tries = 0;
+        loop {
+            tries += 1;
+            let growth = self.turn(body, carried, rows);
+            if growth.iter().zip(rates).all(|(added, rate)| added <= rate) {
+                return;
+            }
+            let lengths = carried.iter_mut().flat_map(Size::lengths_mut);
+            for (length, (added, rate)) in lengths.zip(growth.iter().zip(rates)) {
+                if added <= rate {
+                    // This one was bounded for all turns already.
+                    *length -= added;
+                } else if tries >= TURNS_FOLLOWED {
+                    // It can grow no further, so the search ends.
+                    *length = u64::MAX;
+                }
+            }
+        }
     }
 
     /// Widens the carried sizes by one turn, and returns how much each length grew. It leaves the turns of the

@@ -125,6 +125,11 @@ impl Parties {
         self.principals[principal.id as usize].0
     }
 
+    /// Whether its party is certain to be of one role, as a bid's sender is and a computed party is not.
+    pub fn has_known_role(&self, principal: Principal) -> bool {
+        self.entry(self.party_of(principal)).role.is_some()
+    }
+
     /// Whether a principal is one party for the whole auction.
     pub fn is_fixed(&self, principal: Principal) -> bool {
         let Entry { depth, scope, .. } = self.entry(self.party_of(principal));

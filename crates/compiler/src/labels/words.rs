@@ -22,8 +22,10 @@ pub struct Words<'a> {
 enum Called<'a> {
     /// The sender of each bid for this input.
     Sender(&'a str),
-    /// The party of each row of a table.
+    /// The party of each row of a table, which is one that bid.
     Each,
+    /// The party of each row, where the program may have put anyone there.
+    Addressee,
     Name(String),
 }
 
@@ -136,7 +138,7 @@ impl<'a> Words<'a> {
     fn party_in_label(&self, labels: &Labels, party: Principal) -> String {
         match self.called(labels, party) {
             Called::Sender(_) => "sender".into(),
-            Called::Each => "each".into(),
+            Called::Each | Called::Addressee => "each".into(),
             Called::Name(name) if LABEL_KEYWORDS.contains(&name.as_str()) => format!("the variable {name}"),
             Called::Name(name) => name,
         }
@@ -147,6 +149,7 @@ impl<'a> Words<'a> {
             Called::Sender(input) if self.senders.len() > 1 => format!("the sender of that row of `{input}`"),
             Called::Sender(_) => "the bid's sender".into(),
             Called::Each => "the row's own party".into(),
+            Called::Addressee => "whichever party the program puts in that row".into(),
             Called::Name(name) if LABEL_KEYWORDS.contains(&name.as_str()) => {
                 format!("the party in the variable `{name}`")
             }
@@ -168,7 +171,8 @@ impl<'a> Words<'a> {
                 _ => Called::Name(self.program.interface.party_name(Party::from_word(word))),
             },
             (_, Some(name)) => Called::Name((*name).into()),
-            (_, None) => Called::Each,
+            (_, None) if labels.parties.has_known_role(party) => Called::Each,
+            (_, None) => Called::Addressee,
         }
     }
 }

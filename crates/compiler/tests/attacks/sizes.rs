@@ -76,6 +76,35 @@ fn the_footprint_bounds_rows_and_turns_whatever_the_bids_say() {
 }
 
 #[test]
+fn the_footprint_sees_a_list_that_only_starts_to_grow_late() {
+    // `copy` is longer than `seen` for ten turns, so at first it looks as if it never grew.
+    let body = "let mut seen: [u32] = [];
+        let mut copy = 0..10;
+        let mut most: u32 = 0;
+        for _ in offers {
+            most = copy.map(|one| copy.map(|other| one + other)).flatten().count();
+            copy = seen;
+            seen = seen.push(most);
+        }
+        output most to all;";
+    let engine = accepted(body, false).1;
+    let rows = 38 * 38;
+    assert_eq!(flooded(&engine, &[40]).clear(), [json!({"most": rows})]);
+    assert!((rows..2 * rows).contains(&engine.footprint(40).rows), "{:?}", engine.footprint(40));
+}
+
+#[test]
+fn the_footprint_sees_a_small_number_become_large_by_way_of_its_sign() {
+    let body = "let transits = declassify offers.map(|offer| offer.transit) to {read: all};
+        let ranges = transits.map(|transit| 0..min(transit as i8 as u32, 4095));
+        output rows to all = ranges.flatten().count();";
+    let engine = accepted(body, false).1;
+    let mut play = Play::new(&engine).auction().bid(OFFERS, CARRIER, json!({"price": 1, "transit": 255}));
+    assert_eq!(play.clear(), [json!({"rows": 4095})]);
+    assert!(engine.footprint(1).rows >= 4095, "{:?}", engine.footprint(1));
+}
+
+#[test]
 fn a_list_may_have_fewer_slots() {
     let engine = accepted("input few: [u8] slots 3 from Carrier {read: sender, trust: sender};", false).1;
     let interface = engine.interface();
