@@ -38,7 +38,14 @@ fn split_with_replaced(worker: Option<u16>, one_is_stale: bool) -> Staged {
             }
         }
         let misled: Vec<_> = cluster.members().into_iter().filter(is_misled).collect();
-        cluster.mislead(replaced, &misled, PERIOD * 3 / 2).await;
+        // No seal finds five holders beside the old control nodes, so a restart gives their side an entry to order.
+        let restart = async {
+            if worker.is_none() {
+                cluster.world.sleep(PERIOD / 4).await;
+                cluster.boot(&Member::Node(Node { operator: OperatorId(3), worker: Some(0) }));
+            }
+        };
+        futures::future::join(cluster.mislead(replaced, &misled, PERIOD * 3 / 2), restart).await;
         if one_is_stale {
             cluster.world.mend(&stale_node(None), &stale_node(Some(0)));
         }

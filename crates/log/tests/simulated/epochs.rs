@@ -234,6 +234,24 @@ fn an_end_of_an_epoch_costs_a_few_flushes_and_no_pulse() {
     });
 }
 
+/// With two dead, the slow one's vote is needed for every block.
+#[test]
+fn an_operator_that_starts_an_epoch_late_still_hears_what_was_said_in_it() {
+    simulate(5, async |cluster| {
+        let leader = next_two_leaders(&cluster)[0];
+        let slow = (leader + 3) % SIZE;
+        let dead = [(leader + 4) % SIZE, (leader + 5) % SIZE];
+        dead.iter().for_each(|&index| cluster.machine(index).crash());
+        cluster.submit(leader, announcement(1, 1, NONCE));
+        cluster.until(|| !cluster.endings(slow).is_empty()).await;
+        cluster.machine(slow).set_flush_time_max(millis(4));
+        let first_view = cluster.endings(slow)[0].view() + 1;
+        cluster.submit((leader + 1) % SIZE, "the first entry");
+        cluster.until(|| cluster.has(slow, b"the first entry")).await;
+        assert_eq!(cluster.status(slow).tip, first_view);
+    });
+}
+
 #[test]
 fn epochs_end_again_and_again_while_the_log_is_busy_and_frames_are_lost() {
     simulate(4, async |cluster| {
