@@ -46,6 +46,11 @@ epoch that the log is not in, and so would not vote. An epoch is named by the vi
 
 In the simulator, with flushes of up to 2 ms, an engine starts 4 to 7 ms after its epoch has begun.
 
+## Do the tests see the traps?
+We put each of the five mistakes in, and the old way of asking for a parent, and each made at least one test fail.
+Taking out the check of a certificate's epoch in `Rules::check` fails none: a certificate of another epoch then names the wrong view,
+and is refused for that. The check stays, since safety should not rest on that arithmetic.
+
 ## A wrong guess
 Two of the new tests hung, and we suspected the new code. They had assumed that a new cluster's first block is in view 1. It need not be:
 a leader that starts a moment late looks like a follower, and is passed over.

@@ -10,8 +10,11 @@ The network also loses whatever would tell an old control node of its successor.
 
 No cheater is needed. Three old processes and two honest operators are a quorum, and so are the three successors and the other two.
 `crates/lab/tests/replaced.rs` stages that, once with control nodes and once with workers.
+The first of those tests passed even with epochs taken out: no seal found five holders on the old side, so it had nothing to order.
+It now restarts a worker there, and without epochs two final blocks conflict. The second loses a saved bid if receipts of earlier lives count.
 
 The fault is drawn from seed 500,000 on, so that the seeds which we keep as tests still stand for the same scenarios.
+The first 100 such seeds pass, and 22 of them reach replaced processes.
 
 ## Can a replaced worker lose a saved bid?
 We found no way. The argument for receipts never needed the old worker to be dead, only that its receipts name its life.

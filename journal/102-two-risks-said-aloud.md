@@ -22,5 +22,6 @@ it lets out any certificate that includes it. Only the journal and one comment s
 
 The tests that we had cut the power and ask the peers what the disk forgot. They watch from outside, where a lucky flush can hide a wrong
 order. The new test runs three real engines and looks at each output in the engine's own task, at the moment that it leaves. It requires that
-the vote's signature is in the store already, and in nothing that was sent before. It sees only the paths that it drives, so the threat
+the vote's signature is in the store already, and in nothing that was sent before. With Simplex changed to send before it syncs, it fails. We did
+not plant the other mistake, a certificate that leaves before its vote. It sees only the paths that it drives, so the threat
 model still asks whoever raises the pin to read Simplex's voter again.

@@ -242,9 +242,12 @@ fn an_operator_that_starts_an_epoch_late_still_hears_what_was_said_in_it() {
         let slow = (leader + 3) % SIZE;
         let dead = [(leader + 4) % SIZE, (leader + 5) % SIZE];
         dead.iter().for_each(|&index| cluster.machine(index).crash());
+        for index in ALL {
+            let flush_micros = if index == slow { 4000 } else { 100 };
+            cluster.machine(index).set_flush_time_max(std::time::Duration::from_micros(flush_micros));
+        }
         cluster.submit(leader, announcement(1, 1, NONCE));
         cluster.until(|| !cluster.endings(slow).is_empty()).await;
-        cluster.machine(slow).set_flush_time_max(millis(4));
         let first_view = cluster.endings(slow)[0].view() + 1;
         cluster.submit((leader + 1) % SIZE, "the first entry");
         cluster.until(|| cluster.has(slow, b"the first entry")).await;
