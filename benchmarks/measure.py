@@ -1,3 +1,4 @@
+#!/usr/bin/env python3
 """One run of one case: makes its workload, plays it, and checks it before taking any figure from it."""
 import csv
 import json
@@ -13,6 +14,7 @@ from datetime import datetime
 from pathlib import Path
 
 import rivals
+from cases import FAULTS, WINDOW, Case
 
 ROOT = Path(__file__).resolve().parent.parent
 STEPS = ["agreed", "computed", "published"]
@@ -211,3 +213,20 @@ def in_the_clear(bulkhead, program, workload, results):
     figures = rivals.figures_since(before, start)
     acceptance("oracle.py", workload, results)
     return figures
+
+
+def main():
+    """measure.py WORKLOAD OUT checks a run of 60 s that was made by other means, as machines.sh makes them."""
+    workload, out = map(Path, sys.argv[1:])
+    report = json.loads((out / "report.json").read_text())
+    case = Case(json.loads((workload / "workload.json").read_text())["program"], WINDOW)
+    try:
+        # The two that machines.sh may have told to lie.
+        check(case, FAULTS["lying"].split(), workload, out, report)
+    except Refused as reason:
+        sys.exit(f"REFUSED: {reason}")
+    print(f"counts: result_ms={report['close_to_result_ms']['p99']:g} receipt_ms={report['receipt_ms']['p99']:g}")
+
+
+if __name__ == "__main__":
+    main()

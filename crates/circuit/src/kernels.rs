@@ -12,7 +12,10 @@ macro_rules! kernel {
         $(#[$doc])*
         pub fn $name($($argument: $type),*) {
             #[cfg(target_arch = "x86_64")]
-            if is_x86_feature_detected!("avx2") && is_x86_feature_detected!("bmi2") {
+            if is_x86_feature_detected!("avx2")
+                && is_x86_feature_detected!("bmi2")
+                && !bulkhead_sharing::Cpu::portable_is_chosen()
+            {
                 #[target_feature(enable = "avx2,bmi2,popcnt")]
                 fn wide($($argument: $type),*) {
                     $name::twin::<true>($($argument),*)

@@ -20,6 +20,8 @@ pub struct Report {
     /// The furthest that an outage moved any close.
     pub close_moved_ms: f64,
     pub and_gates: u64,
+    /// The most that followed one another in any window.
+    pub exchanges: u64,
     pub operator_cpu_s: f64,
     pub operator_sent_bytes: u64,
     pub operator_peak_rss_bytes: u64,
@@ -62,6 +64,8 @@ pub struct Figures {
     pub close_to_result: Waits,
     /// The furthest that any client was told that a close had moved.
     pub close_moved_us: u64,
+    /// The most that any shard's certificate states.
+    pub exchanges: u64,
 }
 
 impl Figures {
@@ -73,6 +77,7 @@ impl Figures {
         self.receipt.add(&other.receipt);
         self.close_to_result.add(&other.close_to_result);
         self.close_moved_us = self.close_moved_us.max(other.close_moved_us);
+        self.exchanges = self.exchanges.max(other.exchanges);
     }
 }
 
@@ -92,6 +97,7 @@ impl Report {
             bids_saved: all.bids_saved,
             sheets_sent: all.sheets_sent,
             auctions: all.auctions,
+            exchanges: all.exchanges,
             receipt_ms: all.receipt.percentiles(),
             close_to_result_ms: all.close_to_result.percentiles(),
             close_moved_ms: all.close_moved_us as f64 / 1000.0,
@@ -146,7 +152,11 @@ impl std::fmt::Display for Report {
     fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
         let Self { bids_saved, bids_sent, auctions, and_gates, .. } = self;
         writeln!(f, "bids saved        {bids_saved} of {bids_sent}, on {} sheets", self.sheets_sent)?;
-        writeln!(f, "auctions cleared  {auctions}, with {and_gates} AND gates")?;
+        writeln!(
+            f,
+            "auctions cleared  {auctions}, with {and_gates} AND gates in {} exchanges",
+            self.exchanges
+        )?;
         writeln!(f, "five receipts     {}", self.receipt_ms)?;
         write!(f, "close to result   {}", self.close_to_result_ms)?;
         if self.close_moved_ms > 0.0 {

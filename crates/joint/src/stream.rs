@@ -27,6 +27,7 @@ pub struct Stream {
     block: Arc<Block>,
     groups_taken: usize,
     and_gates: u64,
+    exchanges: u64,
     /// Of the block that was multiplied with last.
     corrections: Option<(u32, Corrections)>,
     random: RandomBits,
@@ -51,6 +52,7 @@ impl Stream {
             block: Arc::new(shared.context.block(number, 0)),
             groups_taken: 0,
             and_gates: 0,
+            exchanges: 0,
             corrections: None,
             random: seeds.random_bits(shard, number),
             pads,
@@ -63,6 +65,11 @@ impl Stream {
     /// How many ANDs it has done, counting every lane of every word.
     pub fn and_gates(&self) -> u64 {
         self.and_gates
+    }
+
+    /// How many layers and openings it has waited for, one after another.
+    pub fn exchanges(&self) -> u64 {
+        self.exchanges
     }
 
     /// Gives each of so many groups the next triples, in spans that each lie in one block.
@@ -101,6 +108,8 @@ impl Stream {
         let frame = context.broadcast(&Message::Vector { name, signature, shares: Bytes::from(shares) });
         let own = Received { sender: context.me, signature, shares: frame.slice(frame.len() - length..) };
         self.shared.channel(self.number).exchange.lock().note_sent(frame);
+        // The vectors of one layer overlap, so only its first finds none in flight.
+        self.exchanges += u64::from(self.in_flight.is_empty());
         self.in_flight.push_back((name, own));
         self.name.index += 1;
     }

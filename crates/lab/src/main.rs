@@ -12,11 +12,20 @@ static ALLOCATOR: bulkhead::Allocator = bulkhead::Allocator;
 enum Command {
     Run(Box<run::Arguments>),
     Simulate(simulate::command::Arguments),
-    // The processes of a run.
-    #[command(hide = true)]
-    Control(control::Arguments),
-    #[command(hide = true)]
-    Worker(worker::Arguments),
+    /// Runs a control node, as `bulkhead control` does, with faults of its own
+    Control {
+        #[command(flatten)]
+        product: control::Arguments,
+        #[command(flatten)]
+        misconduct: run::Misconduct,
+    },
+    /// Runs a worker, as `bulkhead worker` does, with faults of its own
+    Worker {
+        #[command(flatten)]
+        product: worker::Arguments,
+        #[command(flatten)]
+        misconduct: run::Misconduct,
+    },
     #[command(hide = true)]
     Keygen(keygen::Arguments),
 }
@@ -29,8 +38,12 @@ fn main() -> ExitCode {
     bulkhead::exit_code(match command {
         Command::Run(arguments) => run::run(*arguments),
         Command::Simulate(arguments) => simulate::command::run(arguments),
-        Command::Control(arguments) => control::run_on(arguments, run::obedient(false)),
-        Command::Worker(arguments) => worker::run_on(arguments, run::obedient(true)),
+        Command::Control { product, misconduct } => {
+            misconduct.adopt(false).and_then(|wrap| control::run_on(product, wrap))
+        }
+        Command::Worker { product, misconduct } => {
+            misconduct.adopt(true).and_then(|wrap| worker::run_on(product, wrap))
+        }
         Command::Keygen(arguments) => keygen::run(arguments),
     })
 }

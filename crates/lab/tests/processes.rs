@@ -61,8 +61,10 @@ fn the_cluster_clears_after_a_partition_without_a_quorum_and_a_silent_power_cut(
 
 #[test]
 fn distant_bidders_get_their_results_past_a_leader_that_stalls_at_the_close() {
-    let (report, logs) = clears_rightly_with_logs("--rtt-ms 40 --fault stall:leader@0").unwrap();
+    let (report, logs) =
+        clears_rightly_with_logs("--rtt-ms 40 --fault stall:leader@0 --kernels portable").unwrap();
     assert_eq!(logs.matches("cheated: stalled the view").count(), 1, "{logs}");
+    assert_eq!(logs.matches("chosen kernels").count(), 7, "{logs}");
     // A lower bound, so a slow machine cannot fail it: no receipt comes back sooner than a round trip.
     assert!(report["receipt_ms"]["p50"].as_f64().unwrap() >= 40.0, "{report}");
 }

@@ -65,6 +65,8 @@ pub struct Cleared {
     pub carry: Digest,
     /// What it took to compute.
     pub and_gates: u64,
+    /// How many exchanges followed one another in its longest stream.
+    pub exchanges: u64,
 }
 
 impl Statement for Cleared {

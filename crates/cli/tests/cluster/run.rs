@@ -77,6 +77,7 @@ fn the_options_change_no_result() {
         let Ran { agreed, report, .. } = run(&example("lane"), &workload, options);
         assert_eq!(agreed.rows.len(), workload.rows.len());
         assert_eq!(options.contains("singly"), report.sheets_sent == report.bids_sent);
+        assert!(report.exchanges > 0);
         assert!(report.and_gates > 0 && report.operator_cpu_s > 0.0 && report.operator_sent_bytes > 0);
     }
 }

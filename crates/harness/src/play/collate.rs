@@ -49,6 +49,9 @@ pub(super) fn collate(
     for Heard { close, results } in stages {
         let first = &results[0].published;
         and_gates += first.shards.iter().map(|cleared| cleared.and_gates).sum::<u64>();
+        for cleared in &first.shards {
+            figures.exchanges = figures.exchanges.max(cleared.exchanges);
+        }
         let mut views: BTreeMap<AuctionId, Vec<(&Hearing, &Opened)>> = BTreeMap::new();
         for hearing in results {
             let head = &hearing.published.head.statement;

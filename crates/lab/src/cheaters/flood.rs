@@ -80,6 +80,7 @@ fn false_certificate(insider: &Insider, window: Window) -> Option<Control> {
         results: zero,
         carry: zero,
         and_gates: 0,
+        exchanges: 0,
     })?;
     let signatures =
         committee.operators().take(committee.quorum()).map(|signer| (signer, vote.signature)).collect();

@@ -14,6 +14,7 @@ use bulkhead_harness::{
 };
 use bulkhead_host::Host;
 use bulkhead_primitives::OperatorId;
+use bulkhead_sharing::Cpu;
 use futures::{
     FutureExt,
     future::{LocalBoxFuture, try_join_all},
@@ -87,7 +88,7 @@ impl Saboteur {
     }
 
     /// Starts each node as this very program.
-    pub fn launcher(&self) -> Result<Launcher> {
+    pub fn launcher(&self, kernels: Option<Cpu>) -> Result<Launcher> {
         let (executable, folder) = (std::env::current_exe()?, self.folder.path().to_owned());
         Ok(std::sync::Arc::new(move |node, arguments| {
             let mut command = Command::new(&executable);
@@ -96,6 +97,9 @@ impl Saboteur {
                 // This fails if the node has orders of its own by now. If it fails otherwise, so does the node.
                 fs::hard_link(folder.join("all"), &orders).ok();
                 command.env(ORDERS_VARIABLE, orders);
+                if let Some(kernels) = kernels {
+                    command.arg(format!("--kernels={kernels}"));
+                }
             }
             command
         }))

@@ -112,6 +112,17 @@ impl Kind {
     }
 }
 
+impl FromStr for Kind {
+    type Err = Error;
+
+    fn from_str(name: &str) -> Result<Self> {
+        match Self::all().find(|(known, _)| *known == name) {
+            Some((_, kind)) => Ok(kind),
+            None => bail!("the kinds of fault are {}", Self::names()),
+        }
+    }
+}
+
 impl FromStr for Target {
     type Err = Error;
 
@@ -131,9 +142,7 @@ impl FromStr for Fault {
 
     fn from_str(text: &str) -> Result<Self> {
         let (name, rest) = text.split_once(':').context("a fault is KIND:OPERATOR[@SECONDS[+DURATION]]")?;
-        let Some((_, kind)) = Kind::all().find(|(known, _)| *known == name) else {
-            bail!("the kinds of fault are {}", Kind::names());
-        };
+        let kind: Kind = name.parse()?;
         let (target, times) = split(rest, '@');
         let (start, span) = times.map(|times| split(times.trim_start_matches('+'), '+')).unzip();
         let start_s = start.map(str::parse::<f64>).transpose().context("SECONDS must be a number")?;

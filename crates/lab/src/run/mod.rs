@@ -11,10 +11,11 @@ mod node;
 mod stall;
 mod wire;
 
-pub use node::obedient;
+pub use node::Misconduct;
 
 use anyhow::Result;
 use bulkhead::commands::run as product;
+use bulkhead_sharing::Cpu;
 use clap::error::ErrorKind;
 use director::Saboteur;
 use fault::{Fault, Kind};
@@ -35,6 +36,9 @@ pub struct Arguments {
     /// A cap on what each operator sends, in megabits a second, shared out evenly among its workers
     #[arg(long, value_name = "N", conflicts_with = "cluster", value_parser = clap::value_parser!(u32).range(1..))]
     mbit: Option<u32>,
+    /// Have the operators compute with these kernels: portable, avx2 or avx512 [default: the best at hand]
+    #[arg(long, value_name = "NAME", conflicts_with = "cluster", value_parser = node::kernels)]
+    kernels: Option<Cpu>,
 }
 
 fn fault_help() -> String {
@@ -46,7 +50,7 @@ fn fault_help() -> String {
     )
 }
 
-pub fn run(Arguments { mut product, faults, rtt_ms, mbit }: Arguments) -> Result<()> {
+pub fn run(Arguments { mut product, faults, rtt_ms, mbit, kernels }: Arguments) -> Result<()> {
     let options = &mut product.options;
     if options.window.is_none() && faults.iter().any(|fault| fault.start_s.is_some_and(|start| start < 0.0)) {
         clap::Error::raw(ErrorKind::MissingRequiredArgument, "a fault before the close needs --window\n")
@@ -60,7 +64,7 @@ pub fn run(Arguments { mut product, faults, rtt_ms, mbit }: Arguments) -> Result
         ..Conditions::default()
     };
     let saboteur = Saboteur::new(faults, conditions)?;
-    product::run_with(product, saboteur.launcher()?, &saboteur)?;
+    product::run_with(product, saboteur.launcher(kernels)?, &saboteur)?;
     for Fault { kind, target, .. } in saboteur.unused() {
         tracing::warn!(fault = ?kind, ?target, "the run was over before this fault's time");
     }

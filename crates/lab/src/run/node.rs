@@ -1,20 +1,23 @@
 //! A node of a run: the product's own code, on a host that does what the run's director says.
 //!
 //! The director writes each node's [`Orders`] to a file, and signals the node when they change.
+//! A node that is started by hand, on a machine of its own, takes its faults from the command line instead.
 
 use super::{
     blackout::{Grid, Power},
-    impairment::{Conditions, Impairment},
+    fault::Kind,
+    impairment::{Conditions, Impairment, Reach},
     stall::{Stall, Staller},
 };
 use crate::{
     cheaters::Cheat,
     intercept::{Identity, Interceptor},
 };
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use bulkhead_host::Host;
 use bulkhead_primitives::SecretKey;
 use bulkhead_protocol::operator::Operator;
+use bulkhead_sharing::Cpu;
 use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
 use std::path::PathBuf;
@@ -34,17 +37,79 @@ pub struct Orders {
     pub stalls: Vec<Staller>,
 }
 
-/// Makes, of the real host, the one that a node runs on.
-pub fn obedient(is_worker: bool) -> impl FnOnce(Host, &SecretKey, &Operator) -> Host {
-    move |host, key, operator| {
-        let Some(orders) = std::env::var_os(ORDERS_VARIABLE) else { return host };
-        let identity = |cluster| Identity { cluster, key: key.clone(), is_worker };
-        let cluster = bulkhead::files::read_toml(&operator.cluster);
-        cluster.and_then(|cluster| obey(&host, identity(cluster), orders.into())).expect(DISOBEDIENCE)
+/// What the lab's `control` and `worker` take besides the product's arguments.
+#[derive(Debug, clap::Args)]
+pub struct Misconduct {
+    /// `slow`, `stall` or a cheater's name, from start to stop. Give `stall` to every control node: only the one
+    /// that leads the log at the close will act
+    #[arg(long = "fault", value_name = "KIND")]
+    faults: Vec<Kind>,
+    /// Compute with these kernels, and not the best that the processor has
+    #[arg(long, value_name = "NAME", value_parser = kernels)]
+    kernels: Option<Cpu>,
+}
+
+pub fn kernels(name: &str) -> Result<Cpu> {
+    let available = Cpu::available();
+    let names: Vec<_> = available.iter().map(Cpu::to_string).collect();
+    match names.iter().position(|known| known == name) {
+        Some(index) => Ok(available[index]),
+        None => bail!("this processor has {}", names.join(", ")),
     }
 }
 
-fn obey(host: &Host, identity: Identity, orders: PathBuf) -> Result<Host> {
+/// Where a node's orders come from.
+enum Source {
+    Director(PathBuf),
+    CommandLine(Orders),
+}
+
+impl Source {
+    fn read(&self) -> Result<Orders> {
+        match self {
+            Self::Director(path) => Ok(serde_json::from_slice(&std::fs::read(path)?)?),
+            Self::CommandLine(orders) => Ok(orders.clone()),
+        }
+    }
+}
+
+impl Misconduct {
+    fn source(&self) -> Result<Option<Source>> {
+        if let Some(path) = std::env::var_os(ORDERS_VARIABLE) {
+            return Ok(Some(Source::Director(path.into())));
+        }
+        if self.faults.is_empty() {
+            return Ok(None);
+        }
+        let mut orders = Orders::default();
+        for kind in &self.faults {
+            match kind {
+                Kind::Slow => orders.conditions.slow = Reach::Outside,
+                Kind::Stall => orders.stalls.push(Staller::IdleLeader),
+                Kind::Cheat(cheat) => orders.cheats.push(*cheat),
+                _ => bail!("a node can be slow, stall or cheat. Other faults are done to it from outside"),
+            }
+        }
+        Ok(Some(Source::CommandLine(orders)))
+    }
+
+    /// Gives what makes, of the real host, the one that a node runs on.
+    pub fn adopt(self, is_worker: bool) -> Result<impl FnOnce(Host, &SecretKey, &Operator) -> Host> {
+        if let Some(kernels) = self.kernels {
+            kernels.choose();
+            tracing::info!(%kernels, "computing with chosen kernels");
+        }
+        let source = self.source()?;
+        Ok(move |host: Host, key: &SecretKey, operator: &Operator| {
+            let Some(source) = source else { return host };
+            let identity = |cluster| Identity { cluster, key: key.clone(), is_worker };
+            let cluster = bulkhead::files::read_toml(&operator.cluster);
+            cluster.and_then(|cluster| obey(&host, identity(cluster), source)).expect(DISOBEDIENCE)
+        })
+    }
+}
+
+fn obey(host: &Host, identity: Identity, source: Source) -> Result<Host> {
     let grid = Grid::default();
     let wired = grid.wrap(host, identity.cluster.keys());
     let (impairment, impaired) = Impairment::wrap(&wired, identity.clone());
@@ -52,7 +117,7 @@ fn obey(host: &Host, identity: Identity, orders: PathBuf) -> Result<Host> {
         Interceptor::wrap(&impaired, identity).context("the key is no operator's")?;
     let mut cheating = (Vec::new(), Vec::new());
     let mut read = move || {
-        let Orders { conditions, power, cheats, stalls } = serde_json::from_slice(&std::fs::read(&orders)?)?;
+        let Orders { conditions, power, cheats, stalls } = source.read()?;
         impairment.set(conditions);
         grid.set(power);
         if cheats != cheating.0 || stalls != cheating.1 {

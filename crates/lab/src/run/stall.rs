@@ -4,11 +4,14 @@
 //! neither proposes nor votes. It still answers every pulse at once, so nobody passes over it.
 
 use crate::intercept::{Insider, Line, Meddler, Message};
-use bulkhead_log::{Block, Message as Log};
-use bulkhead_primitives::codec;
+use bulkhead_log::{Block, Message as Log, Pulse, View};
+use bulkhead_primitives::{Time, codec};
 use bulkhead_protocol::ledger::Entry;
 use serde::{Deserialize, Serialize};
-use std::{fs::File, path::PathBuf};
+use std::{fs::File, path::PathBuf, time::Duration};
+
+/// A view that has lasted this long began before the close, on any network that is not much slower than a real one.
+const IDLE_VIEW: Duration = Duration::from_secs(1);
 
 /// Which of the operators that have these orders stalls.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -16,22 +19,29 @@ pub enum Staller {
     Each,
     /// The first to create this file. Nobody can tell beforehand who will lead the view that orders the seals.
     FirstToCreate(PathBuf),
+    /// The one whose view the idle log was waiting in. This is for operators that share no disk.
+    IdleLeader,
 }
 
 pub struct Stall {
     staller: Staller,
     has_stalled: bool,
+    /// The view that our pulses tell of, and when the first of them was sent.
+    view: Option<(View, Time)>,
 }
 
 impl Stall {
     pub fn new(staller: Staller) -> Self {
-        Self { staller, has_stalled: false }
+        Self { staller, has_stalled: false, view: None }
     }
 
-    fn is_chosen(&self) -> bool {
+    fn is_chosen(&self, block: &Block, now: Time) -> bool {
         match &self.staller {
             Staller::Each => true,
             Staller::FirstToCreate(path) => File::create_new(path).is_ok(),
+            Staller::IdleLeader => {
+                self.view.is_some_and(|(view, since)| view == block.view && now.since(since) >= IDLE_VIEW)
+            }
         }
     }
 }
@@ -44,10 +54,15 @@ fn proposes_seals(insider: &Insider, block: &Block) -> bool {
 
 impl Meddler for Stall {
     fn outgoing(&mut self, insider: &mut Insider, _: &Line, message: Message) -> Vec<Message> {
+        if let Message::Log(Log::Pulse(Pulse { view: Some(view), sent, .. })) = &message
+            && self.view.is_none_or(|(known, _)| known != *view)
+        {
+            self.view = Some((*view, *sent));
+        }
         if !self.has_stalled
             && let Message::Log(Log::Block(block)) = &message
             && proposes_seals(insider, block)
-            && self.is_chosen()
+            && self.is_chosen(block, insider.host.now())
         {
             self.has_stalled = true;
             insider.confess("stalled the view that would have ordered the seals");

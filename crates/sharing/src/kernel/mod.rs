@@ -21,14 +21,14 @@ use crate::{
     lines::{Line, Slab},
     prf::Key,
 };
-use std::{cell::Cell, fmt};
+use std::{cell::Cell, fmt, sync::OnceLock};
 
 /// A set of kernels that this machine can run. There is no other way to get one, and every `unsafe` below
 /// rests on that.
-#[derive(Clone, Copy)]
+#[derive(Debug, Clone, Copy)]
 pub struct Cpu(Level);
 
-#[derive(Clone, Copy)]
+#[derive(Debug, Clone, Copy)]
 enum Level {
     Portable,
     #[cfg(target_arch = "x86_64")]
@@ -37,7 +37,9 @@ enum Level {
     Avx512,
 }
 
-thread_local!(static LEVEL: Cell<Level> = Cell::new(Cpu::best().0));
+static CHOSEN: OnceLock<Cpu> = OnceLock::new();
+
+thread_local!(static LEVEL: Cell<Level> = Cell::new(CHOSEN.get().copied().unwrap_or_else(Cpu::best).0));
 
 impl Cpu {
     /// From the slowest to the fastest.
@@ -52,9 +54,20 @@ impl Cpu {
         levels.into_iter().filter_map(|(level, detected)| detected.then_some(Self(level))).collect()
     }
 
-    /// The one in use, unless [`Self::run`] says otherwise.
+    /// The one in use, unless [`Self::choose`] or [`Self::run`] says otherwise.
     pub fn best() -> Self {
         Self::available().pop().unwrap_or(Self(Level::Portable))
+    }
+
+    /// Has the whole process use these kernels, to time them. Call it once, before any thread has computed.
+    pub fn choose(self) {
+        CHOSEN.get_or_init(|| self);
+    }
+
+    /// Whether the process is to do without the kernels that are written for particular processors.
+    #[inline]
+    pub fn portable_is_chosen() -> bool {
+        matches!(CHOSEN.get(), Some(Self(Level::Portable)))
     }
 
     /// Runs `work` on this thread with these kernels, to test or to time them.

@@ -191,11 +191,17 @@ async fn evaluate(
         tasks.extend(unstarted.next());
     }
 
-    let Part { results, leaves, carry, bids, and_gates } = whole;
+    let Part { results, leaves, carry, bids, and_gates, exchanges } = whole;
     let results = Arc::new(Results::with_leaves(results, leaves, Carry(carry)));
-    let cleared =
-        Cleared { shard, agreed_set, results: results.root(), carry: results.carry.digest(), and_gates };
-    tracing::debug!(%shard, bids, and_gates, "computed");
+    let cleared = Cleared {
+        shard,
+        agreed_set,
+        results: results.root(),
+        carry: results.carry.digest(),
+        and_gates,
+        exchanges,
+    };
+    tracing::debug!(%shard, bids, and_gates, exchanges, "computed");
     let mut counters = worker.counters.lock();
     counters.shards_computed += 1;
     counters.bids_cleared += bids;
@@ -242,6 +248,7 @@ struct Part {
     carry: Vec<Bytes>,
     bids: u64,
     and_gates: u64,
+    exchanges: u64,
 }
 
 impl Part {
@@ -251,6 +258,7 @@ impl Part {
         self.carry.extend(next.carry);
         self.bids += next.bids;
         self.and_gates += next.and_gates;
+        self.exchanges = self.exchanges.max(next.exchanges);
     }
 }
 
@@ -287,6 +295,7 @@ async fn run_stream(
         envelopes.enclose(&mut part.results, &mut part.leaves, &mut stream).await;
     }
     part.and_gates = stream.and_gates();
+    part.exchanges = stream.exchanges();
     Ok(part)
 }
 
