@@ -123,6 +123,18 @@ impl Circuit {
         self.xor(&placed, &ones)
     }
 
+    /// In each lane, the XOR of the wire's lanes up to and including it. A constant does not know its `lanes`.
+    pub fn running_parity(&mut self, wire: &Wire, lanes: usize) -> Wire {
+        let parity = wire.node.clone().map_or(Wire::ZERO, |node| self.gate(Gate::Parity(node)));
+        if !wire.inverted {
+            return parity;
+        }
+        let mut even_lanes = vec![0x5555_5555_5555_5555; words(lanes)];
+        kernels::trim(&mut even_lanes, lanes);
+        let even_lanes = self.public(even_lanes, lanes);
+        self.xor(&parity, &even_lanes)
+    }
+
     /// Wires end to end. Each comes with its number of lanes, which a constant does not know.
     pub fn concatenate(&mut self, parts: &[(Wire, usize)]) -> Wire {
         let (front, back) = match parts {

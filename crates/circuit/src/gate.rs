@@ -22,6 +22,8 @@ pub(crate) enum Gate {
     Place(Arc<Node>, Route),
     /// The lanes of one wire, and then those of another.
     Join(Signed, Signed),
+    /// In each lane, the XOR of all lanes up to it.
+    Parity(Arc<Node>),
 }
 
 /// Equal for gates that compute the same thing.
@@ -36,6 +38,7 @@ impl Gate {
             Self::Take(x, route) => (2, x.id, route.id()),
             Self::Place(x, route) => (3, x.id, route.id()),
             Self::Join(x, y) => (4, signed(x), signed(y)),
+            Self::Parity(x) => (7, x.id, 0),
         };
         [first << 3 | kind, second]
     }
@@ -46,7 +49,7 @@ impl Gate {
             Self::And((x, _), (y, _)) | Self::Mask((x, _), (y, _)) | Self::Join((x, _), (y, _)) => {
                 (x, Some(y))
             }
-            Self::Take(x, _) | Self::Place(x, _) => (x, None),
+            Self::Take(x, _) | Self::Place(x, _) | Self::Parity(x) => (x, None),
         };
         std::iter::once(first).chain(second)
     }
@@ -57,7 +60,7 @@ impl Gate {
             Self::And((x, _), (y, _)) | Self::Mask((x, _), (y, _)) | Self::Join((x, _), (y, _)) => {
                 (x, Some(y))
             }
-            Self::Take(x, _) | Self::Place(x, _) => (x, None),
+            Self::Take(x, _) | Self::Place(x, _) | Self::Parity(x) => (x, None),
         };
         std::iter::once(first).chain(second)
     }
@@ -68,6 +71,7 @@ impl Gate {
                 (x.lanes, x.lanes, y.lanes)
             }
             Self::Join((x, _), (y, _)) => return x.lanes + y.lanes,
+            Self::Parity(x) => return x.lanes,
             Self::Take(x, route) => (route.lanes(), x.lanes, route.sources()),
             Self::Place(x, route) => (route.sources(), x.lanes, route.lanes()),
         };
@@ -112,6 +116,14 @@ impl Gate {
             Self::Take(x, route) => route.forwards(x.bits()),
             Self::Place(x, route) => route.backwards(x.bits()),
             Self::Join(x, y) => (0..planes).flat_map(|plane| join(&x, &y, plane)).collect(),
+            Self::Parity(x) => {
+                let mut bits = x.bits().to_vec();
+                for plane in bits.chunks_mut(words(lanes)) {
+                    kernels::accumulate(plane);
+                    kernels::trim(plane, lanes);
+                }
+                bits
+            }
         }
     }
 }

@@ -23,7 +23,7 @@ mod schedule;
 mod wire;
 
 pub use circuit::{Circuit, Tally};
-pub use gadgets::{Number, Shape, constant, resize};
+pub use gadgets::{Number, Shape, constant, resize, significant_bits};
 pub use route::Route;
 pub use rows::{public_values, share_values};
 pub use wire::Wire;

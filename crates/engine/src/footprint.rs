@@ -234,6 +234,10 @@ impl Analysis<'_> {
             Op::Reduce { lists, .. } | Op::Scan { lists, .. } => {
                 self.read_all(lists).into_iter().map(|list| Size::opaque(list.lists)).collect()
             }
+            Op::Reach { keys, amounts, .. } => {
+                self.read_all(&[*keys, *amounts]);
+                vec![Size::opaque(Vec::new())]
+            }
             Op::Sort { lists, .. } => self.read_all(lists),
             Op::Group { lists, .. } => self
                 .read_all(lists)

@@ -54,6 +54,15 @@ pub fn rehearse_with<J: Joint>(
 }
 
 impl Engine {
+    /// For rehearsing a whole round. Its one batch then gets the circuits that the streams' batches would, which are
+    /// smaller but share the link.
+    pub fn in_one_batch(&self) -> Self {
+        let mut shape = self.shape;
+        shape.ands_per_layer =
+            shape.ands_per_layer.saturating_mul(bulkhead_sharing::Shape::STANDARD.streams() as u64);
+        self.clone().with_shape(shape)
+    }
+
     /// All of one window of a workload as a batch without carries, each sealed bit being its own share.
     /// The nonces are no secret, so this is for tests and measurements only.
     pub fn batch_of(&self, workload: &Workload, window: Window) -> Result<Batch, Error> {

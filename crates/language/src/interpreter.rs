@@ -184,6 +184,7 @@ impl Run<'_, '_> {
             Op::Select { condition, then, otherwise } => {
                 self.word(if self.word(*condition) != 0 { *then } else { *otherwise })
             }
+            Op::Reach { keys, amounts, wanted } => self.reach(*keys, *amounts, *wanted),
             Op::Length(list) => self.rows(*list).len() as u64,
             Op::Annotate { value, .. } | Op::Endorse { value, .. } | Op::Claim(value) => self.word(*value),
             Op::Declassify { value, when, .. } => self.word(*value) * u64::from(self.holds(*when)),
@@ -203,6 +204,25 @@ impl Run<'_, '_> {
             }
             _ => unreachable!("`execute` handles the operations that do not have exactly one result"),
         })
+    }
+
+    fn reach(&self, keys: Var, amounts: Var, wanted: Var) -> u64 {
+        let scalar = |var: Var| self.auction.program[var].ty.scalar;
+        let wanted = scalar(wanted).number(self.word(wanted));
+        let mut found = 0;
+        for bit in (0..scalar(keys).bits()).rev() {
+            let trial = found | 1 << bit;
+            let mut below = 0;
+            for (key, amount) in self.rows(keys).iter().zip(self.rows(amounts)) {
+                if key.word() < trial {
+                    below += scalar(amounts).number(amount.word());
+                }
+            }
+            if below < wanted {
+                found = trial;
+            }
+        }
+        found
     }
 
     fn map(&mut self, lists: &[Var], body: &Block) -> Vec<Value> {

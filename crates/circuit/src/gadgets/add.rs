@@ -1,5 +1,12 @@
-use super::{Number, complement, resize, sign};
+use super::{Number, Shape, complement, resize, sign};
 use crate::{Circuit, Wire};
+
+impl Shape {
+    /// About how many layers an addition of so many bits takes in its shallow form.
+    pub fn adder_depth(self, bits: usize) -> u32 {
+        bits.next_power_of_two().ilog2() + 1
+    }
+}
 
 impl Circuit {
     /// `x + y + carry`, one bit wider than the operands. That bit costs nothing if it is dropped.

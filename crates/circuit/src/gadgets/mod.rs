@@ -28,7 +28,8 @@ impl Shape {
     /// The fewest layers, however many ANDs that takes.
     pub const SHALLOW: Self = Self { ands_per_layer: u64::MAX };
 
-    fn pays(self, layers_saved: u32, extra_ands: usize) -> bool {
+    /// Whether so many layers are worth more than so many ANDs.
+    pub fn pays(self, layers_saved: u32, extra_ands: usize) -> bool {
         self.ands_per_layer.saturating_mul(layers_saved.into()) > extra_ands as u64
     }
 }
@@ -41,6 +42,11 @@ pub fn constant(value: u64, width: usize) -> Number {
 pub fn resize(number: &[Wire], width: usize, signed: bool) -> Number {
     let extension = sign(number, signed);
     number.iter().chain(std::iter::repeat(&extension)).take(width).cloned().collect()
+}
+
+/// How many bits a number has below the zeros that are known to be at its top.
+pub fn significant_bits(number: &[Wire]) -> usize {
+    number.iter().rposition(|bit| bit.as_constant() != Some(false)).map_or(0, |top| top + 1)
 }
 
 fn sign(number: &[Wire], signed: bool) -> Wire {

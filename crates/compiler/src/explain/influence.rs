@@ -151,6 +151,7 @@ impl<'a> Influence<'a> {
             | Op::Select { .. }
             | Op::List(_)
             | Op::Flatten(_)
+            | Op::Reach { .. }
             | Op::Claim(_)
             | Op::Annotate { .. }
             | Op::Declassify { .. } => {

@@ -251,6 +251,11 @@ impl Labels {
                 self.pass(&[*list], results, Crossing::Mix);
                 self.decide(*index, results[0]);
             }
+            Op::Reach { keys, amounts, wanted } => {
+                self.pass(&[*keys], results, Crossing::Mix);
+                self.pass(&[*amounts], results, Crossing::Mix);
+                self.flow(*wanted, results[0]);
+            }
             Op::Map { lists, body } => {
                 self.pass(lists, &body.parameters, Crossing::Enter(scope_of(body)));
                 self.pass(&body.yields, results, Crossing::Collect(scope_of(body)));

@@ -164,6 +164,7 @@ impl Rows<'_> {
         let reached = &self.own.reached;
         let is_across_rows = match &statement.op {
             Op::Reduce { .. } | Op::Scan { .. } | Op::Loop { .. } | Op::Index { .. } => true,
+            Op::Reach { .. } => true,
             // Groups come by rising key, so they rank rows as a sort does.
             Op::Sort { keys, .. } | Op::Group { keys, .. } => self.reaches_any(keys),
             _ => false,

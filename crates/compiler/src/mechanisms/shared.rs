@@ -62,6 +62,7 @@ fn and_gates(Work { program, statement, rows, is_secret }: Work) -> u64 {
         Op::Less(pairs) => pairs.iter().map(|&(left, _)| bits(left)).sum(),
         Op::Select { condition, then, .. } if is_secret(*condition) => bits(*then),
         Op::Index { list, index } if is_secret(*index) => rows * bits(*list),
+        Op::Reach { keys, amounts, .. } => rows * bits(*keys) * 2 * bits(*amounts),
         Op::Sort { keys, lists } if keys.iter().any(|&key| is_secret(key)) => {
             let comparators = rows * u64::from(rows.max(2).ilog2().pow(2)) / 4;
             comparators * (2 * width(keys) + width(lists))

@@ -4,12 +4,15 @@
 //! [`Frame`] with a lane for every row of every auction. Work on clear columns is done at once. Work on
 //! shared ones only adds gates to a [`Circuit`], which runs when something has to be opened.
 
+mod counters;
 mod frame;
 mod lists;
 mod loops;
 mod plan;
+mod reach;
 mod scalars;
 mod sort;
+mod sums;
 mod tournament;
 mod trees;
 
@@ -167,6 +170,9 @@ impl<J: Joint> Machine<'_, J> {
             Op::Scan { lists, body } => self.scan(lists, Body(body, &step.body), frame).await,
             Op::Loop { lists, initial, body } => {
                 self.repeat(lists, initial, Body(body, &step.body), frame).await
+            }
+            &Op::Reach { keys, amounts, wanted } => {
+                Ok(vec![self.reach([keys, amounts, wanted], frame).await?.into()])
             }
             Op::Sort { keys, lists } => self.sort(keys, lists, frame).await,
             Op::Group { keys, lists } => self.group(keys, lists, frame),

@@ -1,6 +1,6 @@
 //! Reductions and scans, as trees whose every level is one run of the body for all the lists of a batch.
 
-use super::{Body, Machine, frame::Frame, tournament::Merge};
+use super::{Body, Machine, frame::Frame, sums, tournament::Merge};
 use crate::{
     Error,
     column::Column,
@@ -8,7 +8,7 @@ use crate::{
     segments::{Pairing, Segments},
 };
 use bulkhead_circuit::Route;
-use bulkhead_language::ir::Var;
+use bulkhead_language::{ir::Var, scalar::Binary};
 use bulkhead_sharing::Joint;
 use std::sync::Arc;
 
@@ -23,6 +23,11 @@ impl<J: Joint> Machine<'_, J> {
     ) -> Result<Vec<Data>, Error> {
         let (mut segments, rows) = self.table(lists, frame)?;
         let mut rows: Vec<_> = rows.into_iter().map(|rows| rows.column).collect();
+        if only_adds_secrets(body, &rows)
+            && let Some(totals) = sums::totals(self.circuit, &segments, &rows)
+        {
+            return Ok(totals.into_iter().map(Data::from).collect());
+        }
         if let Some(merge) = self.secret_merge(body, &segments, &rows) {
             for stage in merge.stages(&segments, &rows, self.circuit.shape(), self.bids) {
                 segments = match stage.levels {
@@ -71,6 +76,11 @@ impl<J: Joint> Machine<'_, J> {
     ) -> Result<Vec<Data>, Error> {
         let (segments, rows) = self.table(lists, frame)?;
         let mut rows: Vec<_> = rows.into_iter().map(|rows| rows.column).collect();
+        if only_adds_secrets(body, &rows)
+            && let Some(totals) = sums::running_totals(self.circuit, &segments, &rows)
+        {
+            return Ok(totals.into_iter().map(|rows| Data::from(rows).nested(&segments)).collect());
+        }
         let strides = (0..segments.longest().max(1).ilog2()).map(|level| 1u32 << level);
         let up = strides.clone().map(|stride| (stride, 2 * stride - 1));
         let steps: Vec<_> = up.chain(strides.rev().map(|stride| (stride, 3 * stride - 1))).collect();
@@ -113,6 +123,10 @@ impl<J: Joint> Machine<'_, J> {
             *column = column.replace(self.circuit, route, old, new);
         }
     }
+}
+
+fn only_adds_secrets(Body(block, _): Body<'_>, rows: &[Column]) -> bool {
+    rows.iter().all(Column::is_shared) && sums::operators(block) == Some(vec![Binary::Add; rows.len()])
 }
 
 /// A frame with a lane for each of some rows.

@@ -6,4 +6,5 @@ mod generator;
 mod operators;
 mod releases;
 mod scattered;
+mod sums;
 mod tournaments;

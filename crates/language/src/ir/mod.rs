@@ -167,6 +167,16 @@ pub enum Op {
         initial: Vec<Var>,
         body: Block,
     },
+    /// A weighted order statistic, of the unsigned type of the list `keys`. It is found by bisection: from the highest
+    /// bit down, a bit is set if the `amounts` of the rows whose keys are below the result so far, with that bit, add up
+    /// to less than `wanted`. Amounts and `wanted` are integers of any types, and that sum is exact.
+    ///
+    /// If no amount is negative, it is the lowest key up to which they reach `wanted`, or else the highest there can be.
+    Reach {
+        keys: Var,
+        amounts: Var,
+        wanted: Var,
+    },
     /// Each of `lists`, stably reordered so that the keys rise, as [`Op::Less`] compares them. All are lists of
     /// scalars. A key that is wanted afterwards is in `lists` too.
     Sort {
@@ -264,6 +274,7 @@ macro_rules! operands {
             Op::Less(pairs) => pairs.$iter().flat_map(|(left, right)| [left, right]).collect(),
             Op::Select { condition, then, otherwise } => vec![condition, then, otherwise],
             Op::Index { list, index } => vec![list, index],
+            Op::Reach { keys, amounts, wanted } => vec![keys, amounts, wanted],
             Op::List(lists) | Op::Map { lists, .. } | Op::Reduce { lists, .. } | Op::Scan { lists, .. } => {
                 lists.$iter().collect()
             }

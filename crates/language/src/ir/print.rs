@@ -58,6 +58,9 @@ impl Printer<'_> {
             Op::Loop { lists, initial, .. } => {
                 format!("loop from ({}) over {}", self.vars(initial), self.vars(lists))
             }
+            Op::Reach { keys, amounts, wanted } => {
+                format!("reach {} with {} by {}", self.var(*wanted), self.var(*amounts), self.var(*keys))
+            }
             Op::Sort { keys, lists } => format!("sort {} by {}", self.vars(lists), self.vars(keys)),
             Op::Group { keys, lists } => format!("group {} by {}", self.vars(lists), self.vars(keys)),
             Op::Annotate { label, .. } => format!("{operands} {}", self.label(label)),

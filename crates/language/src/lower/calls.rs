@@ -5,7 +5,7 @@ use super::{
     lists::slots,
     scope::Frame,
     term::{Callable, List, Term},
-    types::{Meeting, Type},
+    types::Meeting,
 };
 use crate::{
     scalar::Scalar,
@@ -113,14 +113,6 @@ impl<'a> Lowerer<'a> {
                 self.array(items)
             }
             ("_zero", [like]) => self.common_type(&[like]).map(|ty| self.zero(&ty)),
-            ("_bits", [like]) => match self.common_type(&[like])? {
-                Type::Scalar(scalar @ Scalar::Unsigned(bits)) => {
-                    let masks = (0..bits).rev().map(|bit| self.builder.constant(scalar, 1 << bit));
-                    Ok(Term::Array(masks.map(Term::Scalar).collect()))
-                }
-                _ => self
-                    .fail_with("this key is not an unsigned integer", "use `sort_by` and `running_totals`"),
-            },
             ("_when", [condition, value]) => {
                 Ok(Term::optional(self.as_scalar(condition.clone(), Scalar::Bool)?, value.clone()))
             }
@@ -158,6 +150,7 @@ impl<'a> Lowerer<'a> {
                 if name == "_sort" { moved } else { self.dense(moved.present, Term::List(moved))? }
             }
             ("_reduce", [function]) => return self.combine(list, function, false),
+            ("_reach", [Term::List(amounts), wanted]) => return self.reach(list, amounts, wanted.clone()),
             ("_scan", [function]) => List::new(list.present, self.combine(list, function, true)?),
             _ => return self.undefined("function", name),
         }))

@@ -240,6 +240,24 @@ impl<'a> Lowerer<'a> {
         Ok(List { table: then.table, ..self.of_slots(chosen)? })
     }
 
+    /// [`Op::Reach`], on all the slots of two lists that lie side by side.
+    pub fn reach(&mut self, keys: &List<'a>, amounts: &List<'a>, wanted: Term<'a>) -> Lowered<Term<'a>> {
+        let keys = match *keys.row {
+            Term::Scalar(keys) if matches!(self.builder.scalar(keys), Scalar::Unsigned(_)) => keys,
+            _ => {
+                return self
+                    .fail_with("this key is not an unsigned integer", "use `sort_by` and `running_totals`");
+            }
+        };
+        let amounts = match *amounts.row {
+            Term::Scalar(amounts) if self.builder.scalar(amounts).is_integer() => amounts,
+            _ => return self.fail("this amount is not an integer"),
+        };
+        let wanted = self.as_integer(wanted)?;
+        let reach = Op::Reach { keys, amounts, wanted };
+        Ok(Term::Scalar(self.builder.of_scalar(reach, self.builder.scalar(keys))))
+    }
+
     /// Combines a dense list's rows by an associative function: into one row, or if `running`, into a list's.
     ///
     /// A key is often a field of its row too, and should not be carried twice. So columns that start out as one

@@ -69,6 +69,15 @@ fn the_key_at_which_a_total_is_reached() {
 }
 
 #[test]
+fn the_amounts_that_reach_a_total_do_not_wrap() {
+    agrees("rows.key_reaching(255 as u8, |(key, _)| key, |_| 128 as u8)", |rows, _| {
+        let mut keys: Vec<_> = rows.iter().map(|row| row.0).collect();
+        keys.sort_unstable();
+        json!(keys.get(1).unwrap_or(&u8::MAX))
+    });
+}
+
+#[test]
 fn searches() {
     agrees("(rows.first(), rows.last(), rows.get(2))", |rows, _| {
         json!([rows.first(), rows.last(), rows.get(2)])

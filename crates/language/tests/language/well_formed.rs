@@ -102,6 +102,9 @@ impl Checker<'_> {
                     && [types(results), types(&body.yields)].iter().all(|types| *types == carried)
                     && types(&body.parameters) == [carried, rows(lists)].concat()
             }
+            Op::Reach { keys, amounts, wanted } => {
+                flat(&[*keys, *amounts], 1) && flat(&[*wanted], 0) && ty(keys) == result.list()
+            }
             Op::Sort { lists, .. } => flat(&op.operands(), 1) && types(results) == types(lists),
             Op::Group { lists, .. } => flat(&op.operands(), 1) && rows(results) == types(lists),
             Op::Output { output, to, values, .. } => {

@@ -1,0 +1,95 @@
+//! Reductions and scans that only add.
+
+use super::counters::{Chains, Counters};
+use crate::{column::Column, segments::Segments};
+use bulkhead_circuit::{Circuit, Route, Wire, resize, significant_bits};
+use bulkhead_language::{
+    ir::{Block, Op},
+    scalar::Binary,
+};
+
+/// For each column, the operator that combines its earlier and its later row. `None` if the body does anything else.
+pub fn operators(body: &Block) -> Option<Vec<Binary>> {
+    let (earlier, later) = body.parameters.split_at(body.yields.len());
+    let mut operators = Vec::new();
+    for (column, &result) in body.yields.iter().enumerate() {
+        let definition = body.statements.iter().find(|statement| statement.results == [result])?;
+        let Op::Binary(operator, left, right) = definition.op else { return None };
+        if [left, right] != [earlier[column], later[column]] {
+            return None;
+        }
+        operators.push(operator);
+    }
+    Some(operators)
+}
+
+/// The sum of each list. `None` if a tree of adders would cost less, as it does for very short lists.
+pub fn totals(circuit: &mut Circuit, lists: &Segments, columns: &[Column]) -> Option<Vec<Column>> {
+    // A list's first row is where its running sum starts.
+    let others = lists.runs().map(|run| run.end.min(run.start + 1)..run.end);
+    let counters = Counters::new(others.collect(), lists.rows());
+    let numbers: Vec<_> = columns.iter().map(|column| column.wires(circuit)).collect();
+    if !numbers.iter().all(|rows| counters_pay(circuit, &counters, lists, rows)) {
+        return None;
+    }
+
+    let firsts = lists.runs().filter(|run| !run.is_empty()).map(|run| run.start);
+    let firsts = Route::new(lists.rows(), firsts.collect());
+    let occupied = lists.occupied();
+    let mut totals = Vec::new();
+    for (column, rows) in columns.iter().zip(numbers) {
+        let start = column.take(circuit, &firsts).place(circuit, &occupied).wires(circuit);
+        let [running, last] = counters.compress(circuit, &start[..total_bits(lists, &rows)], &rows);
+        let total = circuit.add(&running, &last);
+        totals.push(Column::from_wires(column.scalar, lists.lanes(), resize(&total, rows.len(), false)));
+    }
+    Some(totals)
+}
+
+/// In a tree the adders' rippling carries overlap, so it has about one layer for each bit of the total.
+fn counters_pay(circuit: &Circuit, counters: &Counters, lists: &Segments, rows: &[Wire]) -> bool {
+    let row_bits = significant_bits(rows) as u64;
+    let total_bits = total_bits(lists, rows) as u64;
+    let mut tree_ands = 0;
+    for level in 0..lists.levels() {
+        let adders: u64 = lists.lengths().map(|length| u64::from(length.div_ceil(1 << level) / 2)).sum();
+        tree_ands += adders * total_bits.min(row_bits + u64::from(level));
+    }
+    let ands = counters.ands() * row_bits + lists.lanes() as u64 * total_bits;
+    let depth = counters.depth() + circuit.shape().adder_depth(row_bits as usize);
+    let layers_saved = (total_bits as u32).saturating_sub(depth);
+    ands <= tree_ands || circuit.shape().pays(layers_saved, (ands - tree_ands) as usize)
+}
+
+/// Each row's total so far. `None` if a tree of adders would cost less, as it does for very short lists.
+///
+/// Every row has one adder, which adds it to the total before it. A column of all those totals is a running
+/// parity, so the adders of a list ripple side by side, in one layer for each bit.
+pub fn running_totals(circuit: &mut Circuit, lists: &Segments, columns: &[Column]) -> Option<Vec<Column>> {
+    let in_tree = |length: u32| u64::from(2 * length - 2 - length.ilog2());
+    let tree_adders: u64 = lists.lengths().filter(|&length| length > 0).map(in_tree).sum();
+    if tree_adders < lists.rows() as u64 {
+        return None;
+    }
+
+    let chains = Chains::new(lists);
+    let mut totals = Vec::new();
+    for column in columns {
+        let rows = column.wires(circuit);
+        let mut total = Vec::new();
+        let mut carry = Wire::ZERO;
+        for bit in &rows[..total_bits(lists, &rows)] {
+            let differ = circuit.xor(bit, &carry);
+            let before = chains.parities_before(circuit, &Wire::ZERO, &differ);
+            total.push(circuit.xor(&before, &differ));
+            carry = circuit.pick(&differ, &before, bit);
+        }
+        totals.push(Column::from_wires(column.scalar, column.lanes, resize(&total, rows.len(), false)));
+    }
+    Some(totals)
+}
+
+/// Above these, the bits of a total are zero or wrap away.
+fn total_bits(lists: &Segments, rows: &[Wire]) -> usize {
+    rows.len().min(significant_bits(rows) + lists.levels() as usize)
+}

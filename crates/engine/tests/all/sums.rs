@@ -1,0 +1,98 @@
+//! Sums, running totals and searches over ragged lists, against the central interpreter.
+
+use crate::{examples::engine, scattered::Scattered};
+use bulkhead_engine::{Shape, rehearse, rehearse_with};
+use bulkhead_workload::{Arbitrary, compare, evaluate};
+
+fn program(answer: &str) -> String {
+    format!(
+        "committee 7 tolerating 2;
+        family Carrier;
+        program add(wanted: u8) {{
+            input rows: [{{ key: u7, loads: u4, change: i4, luck: u2 }}] from Carrier {{read: sender, trust: sender}};
+            let rows = endorse rows to {{trust: all}};
+            let some = rows.filter(|row| row.luck > 0);
+            let answer = {answer};
+            output answer to all = declassify answer to {{read: all}};
+        }}"
+    )
+}
+
+/// From the fewest ANDs to the fewest layers. Between them, digits have every width.
+fn shapes() -> [Shape; 6] {
+    [0, 100, 400, 2_000, 10_000, u64::MAX].map(|ands_per_layer| Shape { ands_per_layer })
+}
+
+fn agrees_in_every_shape(answer: &str) {
+    let source = program(answer);
+    let central = bulkhead_language::lower(&source).unwrap();
+    for (seed, (auctions, members, slots)) in (0..).zip([(40, 2, 2), (12, 9, 9), (2, 40, 9), (3, 1, 1)]) {
+        let engine = engine(&source, seed == 1);
+        let plan = Arbitrary { rounds: 1, auctions, members, slots, seed, ..Arbitrary::default() };
+        let workload = plan.generate(engine.interface());
+        let expected = evaluate(&central, &workload, 0);
+        for shape in shapes() {
+            let engine = engine.clone().with_shape(shape);
+            let lines = rehearse_with(&engine, &workload, Scattered::new, Scattered::unmask).unwrap().lines;
+            if let Some(difference) = compare(&expected, &lines).first() {
+                panic!("{answer}\nseed {seed}, {shape:?}:\n{difference}");
+            }
+        }
+    }
+}
+
+#[test]
+fn sums_are_the_same_in_every_shape() {
+    for answer in [
+        "some.count()",
+        "some.sum_by(|row| row.loads)",
+        "some.sum_by(|row| row.loads as u32)",
+        "rows.sum_by(|row| row.loads as u12 | 0x109)",
+        "rows.sum_by(|row| !(row.key as u9))",
+        "some.sum_by(|row| row.change as i16)",
+        "rows.by_sender(|_, own| own.sum_by(|row| row.key as u16)).map(|(_, total)| total)",
+    ] {
+        agrees_in_every_shape(answer);
+    }
+}
+
+#[test]
+fn running_totals_are_the_same_in_every_shape() {
+    for amount in ["row.loads", "row.loads as u32", "row.loads as u12 | 0x109", "row.change as i16"] {
+        agrees_in_every_shape(&format!("rows.running_totals(|row| {amount}).map(|(_, total)| total)"));
+    }
+}
+
+#[test]
+fn the_width_of_a_digit_does_not_change_the_key_that_is_found() {
+    for answer in [
+        "some.key_reaching(wanted, |row| row.key, |row| row.loads)",
+        "rows.key_reaching(some.count(), |row| row.key, |_| 1)",
+        "some.key_reaching(rows.sum_by(|row| row.change as i8), |row| row.key, |row| row.loads)",
+        "some.key_reaching(3, |row| row.slot, |row| row.loads)",
+        "rows.key_reaching(wanted / 16, |row| row.slot, |row| row.slot)",
+        "rows.by_sender(|_, own| own.key_reaching(9, |row| row.key, |row| row.loads)).map(|(_, key)| key)",
+    ] {
+        agrees_in_every_shape(answer);
+    }
+}
+
+/// Here the totals do not rise with the key, so trying all values of a digit would find another key than bisection.
+#[test]
+fn nor_does_it_when_amounts_are_negative_or_outgrow_their_type() {
+    agrees_in_every_shape("some.key_reaching(3, |row| row.key, |row| row.change)");
+    agrees_in_every_shape("rows.key_reaching(100 as u7, |row| row.loads, |row| row.key)");
+}
+
+#[test]
+fn a_slow_network_gets_sums_and_searches_in_fewer_exchanges() {
+    for (answer, most) in [
+        ("rows.sum_by(|row| row.key as u32 * 0x10001)", 20),
+        ("rows.key_reaching(wanted, |row| row.key, |row| row.loads)", 40),
+    ] {
+        let engine = engine(&program(answer), false).with_shape(Shape::SHALLOW);
+        let plan = Arbitrary { rounds: 1, auctions: 12, members: 9, slots: 9, ..Arbitrary::default() };
+        let exchanges = rehearse(&engine, &plan.generate(engine.interface())).unwrap().joints[0].exchanges;
+        assert!(exchanges <= most, "{answer}: {exchanges}");
+    }
+}
