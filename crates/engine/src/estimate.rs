@@ -90,7 +90,11 @@ impl Engine {
         Ok(joint)
     }
 
-    fn make_up_auction(&self, batch: &mut Batch, count: impl Fn(usize) -> usize) -> Result<(), Error> {
+    pub(crate) fn make_up_auction(
+        &self,
+        batch: &mut Batch,
+        count: impl Fn(usize) -> usize,
+    ) -> Result<(), Error> {
         let (interface, window, auction) =
             (self.compiled.interface(), batch.window, batch.auctions.len() as u32);
         let word = |scalar: Scalar, seed: usize| {

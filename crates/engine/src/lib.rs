@@ -20,6 +20,7 @@ mod committee;
 mod data;
 mod estimate;
 mod footprint;
+mod forecast;
 mod layout;
 mod machine;
 mod rehearsal;
@@ -31,6 +32,7 @@ pub use commitment::Opening;
 pub use committee::Dormant;
 pub use estimate::Estimate;
 pub use footprint::Footprint;
+pub use forecast::Forecast;
 pub use layout::Sizes;
 pub use rehearsal::{Rehearsal, rehearse, rehearse_with};
 

@@ -1,11 +1,18 @@
 use crate::{
     files, print, print_line,
     rule::{RuleFile, Selection, split},
+    values::seconds,
 };
 use anyhow::Result;
-use bulkhead_compiler::{Compiled, Mechanism, explain::Cost};
+use bulkhead_compiler::{
+    Compiled, Mechanism,
+    explain::{Cost, Wait},
+};
 use bulkhead_engine::Engine;
-use std::{path::PathBuf, sync::Arc};
+use std::{path::PathBuf, sync::Arc, time::Duration};
+
+/// How much longer than its forecast a round may take, as a part of it.
+const FORECAST_ERROR: f64 = 0.3;
 
 /// Say who learns what and who can sway it, which mechanism holds each variable, and what a round will cost.
 #[derive(Debug, clap::Args)]
@@ -27,11 +34,14 @@ pub struct Arguments {
     /// The bids in an auction, for the estimate of cost.
     #[arg(long, value_name = "N", default_value_t = 200)]
     bids: u32,
+    /// The time from one close to the next. A rule that would take longer to clear gets a warning.
+    #[arg(long, value_name = "SECONDS", default_value = "600", value_parser = seconds)]
+    window: Duration,
     #[command(flatten)]
     selection: Selection,
 }
 
-pub fn run(Arguments { file, json, html, page, auctions, bids, selection }: Arguments) -> Result<()> {
+pub fn run(Arguments { file, json, html, page, auctions, bids, window, selection }: Arguments) -> Result<()> {
     let rule = RuleFile::read(&file)?;
     let split = split(rule.source(), selection.options())?;
     let mut explanation = split.explain(rule.source());
@@ -41,6 +51,15 @@ pub fn run(Arguments { file, json, html, page, auctions, bids, selection }: Argu
     if failed {
         eprintln!(
             "warning: this program is too large to run on {bids} bids, so there is no estimate of its cost"
+        );
+    }
+    if !failed && cost.wait.total_s * (1.0 + FORECAST_ERROR) > window.as_secs_f64() {
+        let verdict = if cost.wait.total_s > window.as_secs_f64() { "would" } else { "may" };
+        eprintln!(
+            "warning: this rule {verdict} not fit its window of {} s: a round takes about {:.1} s to clear on this \
+             network, so results {verdict} fall further behind with each round",
+            window.as_secs_f64(),
+            cost.wait.total_s
         );
     }
     explanation.cost = (!failed).then_some(cost);
@@ -59,6 +78,7 @@ fn estimate(compiled: Compiled, auctions: usize, bids: usize) -> Cost {
         |stage| interface.inputs.iter().filter(|it| it.stage == stage && !interface.is_single(it)).count();
     let each = |input| if interface.is_single(input) { 1 } else { bids / many(input.stage) };
     let per_input: Vec<usize> = interface.inputs.iter().map(|input| auctions * each(input)).collect();
+    let network = compiled.options.network;
     let engine = Engine::new(Arc::new(compiled));
     let mut cost = Cost { auctions, bids, ..Cost::default() };
     for stage in (0..=u8::MAX).take(interface.stages.len()) {
@@ -66,6 +86,16 @@ fn estimate(compiled: Compiled, auctions: usize, bids: usize) -> Cost {
         cost.and_gates = cost.and_gates.saturating_add(estimate.and_gates);
         cost.depth += estimate.exchanges;
         cost.sent_bytes = cost.sent_bytes.saturating_add(estimate.sent_bytes);
+        let forecast = engine.forecast(stage, auctions, &per_input, &estimate);
+        if forecast.total().as_secs_f64() > cost.wait.total_s {
+            cost.wait = Wait {
+                network,
+                total_s: forecast.total().as_secs_f64(),
+                hops_s: forecast.hops.as_secs_f64(),
+                computing_s: forecast.computing.as_secs_f64(),
+                delivery_s: forecast.delivery.as_secs_f64(),
+            };
+        }
     }
     cost
 }

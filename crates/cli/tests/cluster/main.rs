@@ -7,6 +7,7 @@ mod away;
 mod bad_requests;
 mod documents;
 mod floods;
+mod forecast;
 mod lasting;
 mod processes;
 mod run;

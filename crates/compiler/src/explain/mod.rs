@@ -107,6 +107,19 @@ pub struct Cost {
     pub depth: u64,
     /// By each operator, to compute.
     pub sent_bytes: u64,
+    /// Of the stage that takes longest.
+    pub wait: Wait,
+}
+
+/// From a close to a verified result at a bidder. The whole is the sum of the three parts.
+#[derive(Debug, Clone, Copy, Default, Serialize)]
+pub struct Wait {
+    /// What the program was compiled for.
+    pub network: crate::Network,
+    pub total_s: f64,
+    pub hops_s: f64,
+    pub computing_s: f64,
+    pub delivery_s: f64,
 }
 
 impl Split {

@@ -1,6 +1,6 @@
 //! An explanation for a terminal.
 
-use super::{Cost, Explanation, Sent, Variable};
+use super::{Cost, Explanation, Sent, Variable, Wait};
 use std::{collections::BTreeSet, fmt};
 
 impl Explanation {
@@ -80,9 +80,19 @@ impl fmt::Display for Sent {
 
 impl fmt::Display for Cost {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let Self { auctions, bids, and_gates, depth, sent_bytes } = *self;
+        let Self { auctions, bids, and_gates, depth, sent_bytes, wait } = *self;
         let megabytes = sent_bytes as f64 / 1e6;
         write!(f, "For {auctions} auctions of {bids} bids: {and_gates} AND gates, in {depth} exchanges ")?;
-        write!(f, "among the operators. Each operator sends {megabytes:.1} MB in all.")
+        write!(f, "among the operators. Each operator sends {megabytes:.1} MB in all. {wait}")
+    }
+}
+
+impl fmt::Display for Wait {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let Self { network, total_s, hops_s, computing_s, delivery_s } = *self;
+        let round_trip_ms = f64::from(network.round_trip_micros) / 1e3;
+        write!(f, "With round trips of {round_trip_ms} ms at {} Mbit/s, ", network.megabits_per_second)?;
+        write!(f, "results come about {total_s:.2} s after the close: {hops_s:.2} s of hops, ")?;
+        write!(f, "{computing_s:.2} s to send and compute on shares, and {delivery_s:.2} s to deliver.")
     }
 }

@@ -1,0 +1,39 @@
+//! What `explain` says of the wait from the close. How near it comes to real runs is for the benchmark to show.
+
+use crate::{Expect, bulkhead, example};
+use serde_json::Value as Json;
+
+fn wait(rule: &str, options: &str) -> Json {
+    let printed = bulkhead(&format!("explain {{}} --json {options}"), &[&example(rule)]).succeeds();
+    serde_json::from_str::<Json>(&printed).unwrap()["cost"]["wait"].take()
+}
+
+fn seconds(wait: &Json, part: &str) -> f64 {
+    wait[part].as_f64().unwrap()
+}
+
+#[test]
+fn the_forecast_follows_the_declared_network_and_the_size_of_the_results() {
+    let near = wait("tender", "--for-rtt-ms 60 --for-mbit 1000");
+    let far = wait("tender", "--for-rtt-ms 600 --for-mbit 1000");
+    let narrow = wait("tender", "--for-rtt-ms 60 --for-mbit 100");
+    assert!(seconds(&far, "hops_s") > 5.0 * seconds(&near, "hops_s"), "{near} {far}");
+    assert!(seconds(&narrow, "delivery_s") > 5.0 * seconds(&near, "delivery_s"), "{near} {narrow}");
+    // A tender publishes every offer, and a lane one winner.
+    let lane = wait("lane", "--for-rtt-ms 60 --for-mbit 1000");
+    assert!(seconds(&near, "delivery_s") > 10.0 * seconds(&lane, "delivery_s"), "{near} {lane}");
+}
+
+#[test]
+fn a_rule_that_would_not_fit_its_window_gets_a_warning_and_is_still_explained() {
+    let warning = |window_s: f64| {
+        let words = format!("explain {{}} --for-rtt-ms 2000 --window {window_s}");
+        let output = bulkhead(&words, &[&example("lane")]).output().unwrap();
+        assert!(output.status.success());
+        String::from_utf8(output.stderr).unwrap()
+    };
+    let total_s = seconds(&wait("lane", "--for-rtt-ms 2000"), "total_s");
+    assert!(warning(total_s * 0.9).contains("would not fit its window"));
+    assert!(warning(total_s * 1.1).contains("may not fit its window"));
+    assert_eq!(warning(total_s * 2.0), "");
+}

@@ -1,0 +1,95 @@
+//! How long a bidder will wait, from a close to its verified result, on the network that a program was compiled for.
+//!
+//! It adds up hops, bytes and arithmetic, for a pool that is ready and with t operators dead. journal/137
+//! holds it against measured runs. As with an [`Estimate`], nothing may depend on it being right.
+
+use crate::{Engine, Error, Estimate};
+use bulkhead_primitives::{Window, codec};
+use bulkhead_sharing::InTheClear;
+use futures::FutureExt;
+use std::{collections::BTreeSet, time::Duration};
+
+/// From the close until the operators have agreed on the bids.
+const HOPS_TO_AGREE: u64 = 6;
+/// From the last exchange until a bidder has five signatures on its result.
+const HOPS_TO_CERTIFY: u64 = 3;
+/// What an operator's processor takes for each bit that it opens, with a few cores at work.
+const NANOS_AN_OPENED_BIT: f64 = 1.5;
+/// Signatures, flushes and timers, which do not grow with the round.
+const OVERHEAD: Duration = Duration::from_millis(50);
+/// The auction that shows how large results are has no more bids than this for an input. The rest is scaled.
+const MAX_SAMPLE_BIDS: usize = 1 << 10;
+
+/// The parts of the wait, which follow one another.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Forecast {
+    /// Messages on their way: to agree, to compute and to certify.
+    pub hops: Duration,
+    /// Sending shares or computing on them, whichever takes longer, since streams overlap the two.
+    pub computing: Duration,
+    /// Sending the results to the bidders.
+    pub delivery: Duration,
+}
+
+impl Forecast {
+    pub fn total(&self) -> Duration {
+        self.hops.saturating_add(self.computing).saturating_add(self.delivery)
+    }
+}
+
+impl Engine {
+    /// `estimate` is what [`Engine::estimate`] gave for the same arguments.
+    pub fn forecast(
+        &self,
+        stage: u8,
+        auctions: usize,
+        bids_per_input: &[usize],
+        estimate: &Estimate,
+    ) -> Forecast {
+        let network = self.compiled.options.network;
+        let committee = self.interface().committee;
+        let hop_s = f64::from(network.round_trip_micros) / 2e6;
+        let bytes_a_second = f64::from(network.megabits_per_second.max(1)) * 125_000.0;
+        let peers = (committee.size() - 1) as f64;
+        let living_peers = (committee.quorum() - 1) as f64;
+
+        let hops = HOPS_TO_AGREE + estimate.exchanges + HOPS_TO_CERTIFY;
+        // Each product took one bit to prepare, and that was sent before the close.
+        let bytes_a_peer = (estimate.sent_bytes as f64 / peers - estimate.and_gates as f64 / 8.0).max(0.0);
+        let sending_s = bytes_a_peer * living_peers / bytes_a_second;
+        let arithmetic_s = 8.0 * bytes_a_peer * NANOS_AN_OPENED_BIT / 1e9;
+        // A bidder fetches each page of a large result from one operator, so the living share the work.
+        let delivered_bytes = self.delivered_bytes(stage, auctions, bids_per_input).unwrap_or(0.0);
+        let delivery_s = delivered_bytes / committee.quorum() as f64 / bytes_a_second;
+        Forecast {
+            hops: OVERHEAD.saturating_add(seconds(hops as f64 * hop_s)),
+            computing: seconds(sending_s.max(arithmetic_s)),
+            delivery: seconds(delivery_s),
+        }
+    }
+
+    /// All the copies of a stage's results, if every auction were a mean one and went to each of its bidders.
+    fn delivered_bytes(&self, last: u8, auctions: usize, bids_per_input: &[usize]) -> Result<f64, Error> {
+        let mean = |input: usize| bids_per_input.get(input).map_or(0, |bids| bids / auctions.max(1));
+        let largest_mean = (0..bids_per_input.len()).map(mean).max().unwrap_or(0);
+        let thinning = largest_mean.div_ceil(MAX_SAMPLE_BIDS).max(1);
+        let mut carry = Vec::new();
+        let mut bytes = 0;
+        for stage in 0..=last {
+            let mut batch = self.empty_batch(Window { deployment: 0, round: 0, stage });
+            self.make_up_auction(&mut batch, |input| mean(input).div_ceil(thinning))?;
+            batch.auctions[0].carry = carry;
+            let bidders: BTreeSet<_> = batch.inputs.iter().flat_map(|bids| &bids.senders).collect();
+            let mut joint = InTheClear::new(stage.into());
+            let clearing = self.clear(&batch, &mut joint).now_or_never();
+            let cleared = clearing.expect("a committee of one never waits")?.swap_remove(0);
+            bytes = codec::encode(&cleared.outcome).len() * bidders.len().max(1);
+            carry = cleared.carry;
+        }
+        Ok(bytes as f64 * thinning as f64 * auctions as f64)
+    }
+}
+
+fn seconds(seconds: f64) -> Duration {
+    Duration::try_from_secs_f64(seconds).unwrap_or(Duration::MAX)
+}
