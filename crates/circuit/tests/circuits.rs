@@ -45,7 +45,36 @@ fn arithmetic_has_a_small_and_a_shallow_form() {
     };
     assert_eq!(both(Circuit::add), [(31, 31), (129, 5)]);
     assert_eq!(both(Circuit::multiply), [(993, 31), (1091, 11)]);
-    assert_eq!(both(|circuit, x, y| circuit.divide(x, y, false).0), [(1085, 588), (2259, 225)]);
+    assert_eq!(both(|circuit, x, y| circuit.divide(x, y, false).0), [(1085, 588), (19387, 51)]);
+}
+
+/// Zeros that are known to be at the top of an operand are skipped, so each length takes its own path.
+#[test]
+fn division_is_right_for_operands_of_all_lengths_and_digits_of_all_widths() {
+    const WIDTH: usize = 7;
+    for (x_bits, y_bits) in (0..=WIDTH).flat_map(|x_bits| (0..=WIDTH).map(move |y_bits| (x_bits, y_bits))) {
+        let lanes = 1 << (x_bits + y_bits);
+        let xs: Vec<u64> = (0..lanes).map(|lane| lane >> y_bits).collect();
+        let ys: Vec<u64> = (0..lanes).map(|lane| lane % (1 << y_bits)).collect();
+        for ands_per_layer in [0, 10 * lanes, 30 * lanes, 100 * lanes, u64::MAX] {
+            let mut shape = Shape::SMALL;
+            shape.ands_per_layer = ands_per_layer;
+            let mut circuit = Circuit::new(shape);
+            let [x, y] = [(&xs, x_bits), (&ys, y_bits)].map(|(values, bits)| {
+                let public = circuit.public_number(values, bits);
+                let shared: Number = public.iter().map(|bit| circuit.conceal(bit, values.len())).collect();
+                bulkhead_circuit::resize(&shared, WIDTH, false)
+            });
+            let (quotient, remainder) = circuit.divide(&x, &y, false);
+            let opened = block_on(circuit.open(&[quotient, remainder].concat(), &mut InTheClear::default()));
+            let quotients = public_values(&opened[..WIDTH], xs.len());
+            let remainders = public_values(&opened[WIDTH..], xs.len());
+            for (lane, (&x, &y)) in xs.iter().zip(&ys).enumerate() {
+                assert_eq!(remainders[lane], x.checked_rem(y).unwrap_or(x), "{x} % {y}, {shape:?}");
+                assert!(x.checked_div(y).is_none_or(|it| it == quotients[lane]), "{x} / {y}, {shape:?}");
+            }
+        }
+    }
 }
 
 #[test]

@@ -7,6 +7,8 @@
 mod add;
 mod carry;
 mod compare;
+mod digits;
+mod divide;
 mod multiply;
 mod select;
 mod shift;
@@ -47,6 +49,11 @@ pub fn resize(number: &[Wire], width: usize, signed: bool) -> Number {
 /// How many bits a number has below the zeros that are known to be at its top.
 pub fn significant_bits(number: &[Wire]) -> usize {
     number.iter().rposition(|bit| bit.as_constant() != Some(false)).map_or(0, |top| top + 1)
+}
+
+/// Zero if every bit is a constant.
+fn lanes(number: &[Wire]) -> usize {
+    number.iter().map(Wire::lanes).max().unwrap_or(0)
 }
 
 fn sign(number: &[Wire], signed: bool) -> Wire {

@@ -1,4 +1,4 @@
-use super::{Number, complement, resize, sign};
+use super::{Number, resize};
 use crate::{Circuit, Wire};
 
 /// Roughly, for one lane of a product of 16 to 64 bits.
@@ -37,34 +37,5 @@ impl Circuit {
         let [wide_x, wide_y] = [x, y].map(|number| resize(number, 2 * x.len(), signed));
         let exact = self.multiply(&wide_x, &wide_y);
         self.clamp(&exact, signed, x.len(), signed)
-    }
-
-    /// The quotient, rounded towards zero, and the remainder. Where `y` is zero, the quotient means nothing
-    /// and the remainder is `x`.
-    pub fn divide(&mut self, x: &[Wire], y: &[Wire], signed: bool) -> (Number, Number) {
-        let (x_negative, y_negative) = (sign(x, signed), sign(y, signed));
-        let (x, y) = (self.negate_if(&x_negative, x), self.negate_if(&y_negative, y));
-        let (quotient, remainder) = self.long_division(&x, &y);
-        let signs_differ = self.xor(&x_negative, &y_negative);
-        (self.negate_if(&signs_differ, &quotient), self.negate_if(&x_negative, &remainder))
-    }
-
-    /// The remainder starts empty and grows a bit at each step, which halves the work.
-    fn long_division(&mut self, x: &[Wire], y: &[Wire]) -> (Number, Number) {
-        let mut too_long = vec![Wire::ZERO];
-        for bit in y.iter().skip(1).rev() {
-            let longer = self.or(bit, &too_long[too_long.len() - 1]);
-            too_long.push(longer);
-        }
-        let (mut quotient, mut remainder) = (Number::new(), Number::new());
-        for (bit, too_long) in x.iter().rev().zip(too_long.iter().rev()) {
-            remainder.insert(0, bit.clone());
-            let width = remainder.len();
-            let difference = self.sum(&remainder, &complement(&y[..width]), Wire::ONE);
-            let fits = self.and(&difference[width], &!too_long);
-            remainder = self.select(&fits, &difference[..width], &remainder);
-            quotient.insert(0, fits);
-        }
-        (quotient, remainder)
     }
 }

@@ -44,30 +44,6 @@ impl Circuit {
         number.iter().map(keep).collect()
     }
 
-    /// For each value that a number can have, whether it has it.
-    pub fn one_hot(&mut self, number: &[Wire]) -> Vec<Wire> {
-        if let [bit] = number {
-            return vec![!bit, bit.clone()];
-        }
-        if number.is_empty() {
-            return vec![Wire::ONE];
-        }
-        let (low, high) = number.split_at(number.len() / 2);
-        let lows = self.one_hot(low);
-        let mut flags = Vec::new();
-        for high in self.one_hot(high) {
-            // The low flags add up to one, so the last product follows from the others.
-            let mut rest = high.clone();
-            for low in &lows[..lows.len() - 1] {
-                let both = self.and(&high, low);
-                rest = self.xor(&rest, &both);
-                flags.push(both);
-            }
-            flags.push(rest);
-        }
-        flags
-    }
-
     /// The parts of a condition that has not run yet, if they are ready soon enough to be of use.
     fn last_step(&self, condition: &Wire) -> Option<LastStep> {
         let Some(Gate::Xor(rest, product)) = &*condition.node.as_ref()?.gate() else { return None };

@@ -9,7 +9,7 @@
 
 use super::{Machine, counters::Counters, frame::Frame};
 use crate::{Error, column::Column, segments::Segments};
-use bulkhead_circuit::{Circuit, Number, Route, Wire, constant, resize, significant_bits};
+use bulkhead_circuit::{Circuit, Number, Wire, constant, resize, significant_bits};
 use bulkhead_language::ir::Var;
 use bulkhead_sharing::Joint;
 use std::sync::Arc;
@@ -81,37 +81,21 @@ impl<'a> Search<'a> {
         }
         let shape = circuit.shape();
         let layers = LAYERS_BETWEEN_SUMS + self.counters.depth() + shape.adder_depth(self.balance.len());
-        let waiting = u128::from(layers) * u128::from(shape.ands_per_layer);
         let masking = self.lists.rows() * (amount_bits + 1);
+        let counting = self.counters.ands() as usize * amount_bits;
         let deciding = self.lists.lanes() * 3 * self.balance.len();
-        let one_sum = (masking + deciding) as u128 + u128::from(self.counters.ands()) * amount_bits as u128;
-
-        let sums = |digit_bits: usize| (1 << digit_bits) - 1;
-        let cost = |&digit_bits: &usize| {
-            key_bits.div_ceil(digit_bits) as u128 * (waiting + sums(digit_bits) as u128 * one_sum)
-        };
-        let fits = |&digit_bits: &usize| sums(digit_bits) * amount_bits <= MOST_BITS_A_ROW;
-        let cheapest = (1..=WIDEST_DIGIT).filter(fits).min_by_key(cost).unwrap_or(1);
-        // Wider digits also take processor time, which the shape does not price. So they must save a fifth.
-        if 5 * cost(&cheapest) <= 4 * cost(&1) { cheapest } else { 1 }
+        let widest = WIDEST_DIGIT.min((MOST_BITS_A_ROW / amount_bits.max(1) + 1).ilog2() as usize);
+        shape.cheapest_digit(key_bits, layers, masking + counting + deciding, widest)
     }
 
     /// Finds the next digit for each list, given that digit of each row's key.
     fn step(&mut self, circuit: &mut Circuit, digits: &[Wire]) -> Number {
-        let mut found = vec![Wire::ZERO; digits.len()];
-        let mut previous = self.balance.clone();
-        let balances = self.balances_below_each_value(circuit, digits);
-        for (value, balance) in (1usize..).zip(balances) {
-            // The values that fall short are 1 to the digit that is sought. Each moves the answer on by one.
-            let falls_short = &balance[balance.len() - 1];
-            for bit in &mut found[..=value.trailing_zeros() as usize] {
-                *bit = circuit.xor(bit, falls_short);
-            }
-            let difference = circuit.bitwise(&previous, &balance, Circuit::xor);
-            let change = circuit.keep(falls_short, &difference);
-            self.balance = circuit.bitwise(&self.balance, &change, Circuit::xor);
-            previous = balance;
+        let mut trials = Vec::new();
+        for balance in self.balances_below_each_value(circuit, digits) {
+            let falls_short = balance[balance.len() - 1].clone();
+            trials.push((falls_short, balance));
         }
+        let found = circuit.take_last_that_holds(&mut self.balance, &trials);
 
         let mut misses = vec![!&self.is_candidate];
         for (own, found) in digits.iter().zip(&found) {
@@ -139,25 +123,6 @@ impl<'a> Search<'a> {
             };
             compressed.push(self.counters.compress(circuit, &self.balance, &amounts));
         }
-        add_side_by_side(circuit, &compressed, self.lists.lanes())
+        circuit.add_each(&compressed)
     }
-}
-
-/// Adds each pair. They go through one adder, so that it knows of all its lanes when it weighs depth against size.
-fn add_side_by_side(circuit: &mut Circuit, pairs: &[[Number; 2]], lanes: usize) -> Vec<Number> {
-    let mut operands = [Number::new(), Number::new()];
-    for (side, operand) in operands.iter_mut().enumerate() {
-        for column in 0..pairs[0][side].len() {
-            let parts: Vec<_> = pairs.iter().map(|pair| (pair[side][column].clone(), lanes)).collect();
-            operand.push(circuit.concatenate(&parts));
-        }
-    }
-    let all = circuit.add(&operands[0], &operands[1]);
-    let mut sums = Vec::new();
-    for pair in 0..pairs.len() {
-        let own_lanes = (pair * lanes..(pair + 1) * lanes).map(|lane| lane as u32);
-        let own_lanes = Route::new(pairs.len() * lanes, own_lanes.collect());
-        sums.push(all.iter().map(|bit| circuit.take(bit, &own_lanes)).collect());
-    }
-    sums
 }

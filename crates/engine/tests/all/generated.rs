@@ -55,5 +55,5 @@ fn the_version_fixes_which_gate_takes_which_triple() {
         joints.into_iter().map(|joint| (joint.fingerprint, joint.transcript))
     });
     let fingerprint = Digest::of("programs", &fingerprints.collect::<Vec<_>>());
-    assert_eq!((Compiled::VERSION, &fingerprint.to_string()[..16]), (9, "b707edac6b788c69"));
+    assert_eq!((Compiled::VERSION, &fingerprint.to_string()[..16]), (10, "8a2bc44d551a879a"));
 }
