@@ -2,10 +2,11 @@
 
 use crate::{
     Route, Shape, Wire,
-    gate::{Gate, Key},
+    gate::{Gate, Key, WideCall, signed_id},
     kernels::{self, words},
     wire::{Moment, Node},
 };
+use bulkhead_sharing::Template;
 use rustc_hash::FxHashMap;
 use std::sync::{Arc, Mutex, OnceLock, Weak};
 
@@ -18,6 +19,8 @@ pub struct Circuit {
     pub(crate) pending: Vec<Weak<Node>>,
     /// Places in `pending` of the gates built since the last run. It is only looked up, so its order cannot matter.
     pub(crate) known: FxHashMap<Key, usize>,
+    /// The ids of the wide gates built since then, by template and operands.
+    pub(crate) known_calls: FxHashMap<(Template, Vec<u64>), u64>,
     /// ANDs built since everything was last evaluated, dead ones too.
     pub(crate) backlog: u64,
     pub(crate) tally: Tally,
@@ -27,14 +30,15 @@ pub struct Circuit {
 /// What a circuit has asked of the other operators so far.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Tally {
+    /// Prepared products. An AND takes one.
     pub ands: u64,
     pub exchanges: u64,
 }
 
 impl Circuit {
     pub fn new(shape: Shape) -> Self {
-        let (pending, known, tally) = Default::default();
-        Self { shape, now: 0, pending, known, backlog: 0, tally, nodes: 0 }
+        let (pending, known, known_calls, tally) = Default::default();
+        Self { shape, now: 0, pending, known, known_calls, backlog: 0, tally, nodes: 0 }
     }
 
     pub fn shape(&self) -> Shape {
@@ -94,6 +98,26 @@ impl Circuit {
         let differ = self.xor(yes, no);
         let change = self.and(condition, &differ);
         self.xor(no, &change)
+    }
+
+    /// The outputs of a wide gate. At least one input is not a constant.
+    pub(crate) fn apply(&mut self, template: Template, inputs: &[Wire]) -> Vec<Wire> {
+        if template == Template::AND {
+            return vec![self.and(&inputs[0], &inputs[1])];
+        }
+        let lanes = inputs.iter().map(Wire::lanes).max().unwrap_or(0);
+        let mut operands = Vec::with_capacity(inputs.len());
+        for input in inputs {
+            let Wire { node, inverted } = self.conceal(input, lanes);
+            let node = node.expect("a concealed wire is shared");
+            assert_eq!(node.lanes, lanes, "a gate's operands have the same number of lanes");
+            operands.push((node, inverted));
+        }
+        self.nodes += 1;
+        let key = (template, operands.iter().map(signed_id).collect());
+        let id = *self.known_calls.entry(key).or_insert(self.nodes);
+        let call = Arc::new(WideCall { id, template, operands });
+        (0..template.outputs()).map(|output| self.gate(Gate::Wide { call: call.clone(), output })).collect()
     }
 
     /// Moves a wire's lanes along a route.
@@ -200,7 +224,7 @@ impl Circuit {
             return Wire::of(node);
         }
         *place = self.pending.len();
-        if let Gate::And(..) = gate {
+        if let Gate::And(..) | Gate::Wide { .. } = gate {
             self.backlog += lanes as u64;
         }
         let node = self.node(lanes, true, gate.moment(self.now), OnceLock::new(), Some(gate));

@@ -6,15 +6,45 @@ use crate::{
     route::Method,
     wire::{Moment, Node},
 };
+use bulkhead_sharing::Template;
 use std::sync::Arc;
 
 /// An operand, and whether it is negated.
 pub(crate) type Signed = (Arc<Node>, bool);
 
+/// Tells operands apart.
+pub(crate) fn signed_id((node, inverted): &Signed) -> u64 {
+    node.id << 1 | u64::from(*inverted)
+}
+
+/// A template with its operands, all of them shared. Each of its outputs is a node of its own.
+pub(crate) struct WideCall {
+    /// The same for calls that compute the same.
+    pub id: u64,
+    pub template: Template,
+    pub operands: Vec<Signed>,
+}
+
+impl WideCall {
+    /// Whether this output is the AND of all the operands.
+    pub fn is_product(&self, output: usize) -> bool {
+        let operands = self.operands.len();
+        output + 2 == operands
+            && operands <= Template::MAX_FAN_IN
+            && self.template == Template::symmetric(operands)
+    }
+}
+
+#[derive(Clone)]
 pub(crate) enum Gate {
     Xor(Arc<Node>, Arc<Node>),
     /// Of two shared wires.
     And(Signed, Signed),
+    /// One output of a wide gate.
+    Wide {
+        call: Arc<WideCall>,
+        output: usize,
+    },
     /// An AND whose second operand is public.
     Mask(Signed, Signed),
     Take(Arc<Node>, Route),
@@ -31,38 +61,43 @@ pub(crate) type Key = [u64; 2];
 
 impl Gate {
     pub fn key(&self) -> Key {
-        let signed = |(node, inverted): &Signed| node.id << 1 | u64::from(*inverted);
         let (kind, first, second) = match self {
             Self::Xor(x, y) => (0, x.id, y.id),
-            Self::And(x, y) | Self::Mask(x, y) => (1, signed(x), signed(y)),
+            Self::And(x, y) | Self::Mask(x, y) => (1, signed_id(x), signed_id(y)),
             Self::Take(x, route) => (2, x.id, route.id()),
             Self::Place(x, route) => (3, x.id, route.id()),
-            Self::Join(x, y) => (4, signed(x), signed(y)),
-            Self::Parity(x) => (7, x.id, 0),
+            Self::Join(x, y) => (4, signed_id(x), signed_id(y)),
+            Self::Wide { call, output } => (5, call.id, *output as u64),
+            Self::Parity(x) => (6, x.id, 0),
         };
         [first << 3 | kind, second]
     }
 
     pub fn operands(&self) -> impl Iterator<Item = &Arc<Node>> {
-        let (first, second) = match self {
-            Self::Xor(x, y) => (x, Some(y)),
-            Self::And((x, _), (y, _)) | Self::Mask((x, _), (y, _)) | Self::Join((x, _), (y, _)) => {
-                (x, Some(y))
-            }
-            Self::Take(x, _) | Self::Place(x, _) | Self::Parity(x) => (x, None),
+        let (few, many): (_, &[Signed]) = match self {
+            Self::Xor(x, y)
+            | Self::And((x, _), (y, _))
+            | Self::Mask((x, _), (y, _))
+            | Self::Join((x, _), (y, _)) => ([Some(x), Some(y)], &[]),
+            Self::Take(x, _) | Self::Place(x, _) | Self::Parity(x) => ([Some(x), None], &[]),
+            Self::Wide { call, .. } => ([None, None], &call.operands),
         };
-        std::iter::once(first).chain(second)
+        few.into_iter().flatten().chain(many.iter().map(|(node, _)| node))
     }
 
+    /// Those of a wide gate come out of the last of its outputs to be taken apart.
     pub fn into_operands(self) -> impl Iterator<Item = Arc<Node>> {
-        let (first, second) = match self {
-            Self::Xor(x, y) => (x, Some(y)),
-            Self::And((x, _), (y, _)) | Self::Mask((x, _), (y, _)) | Self::Join((x, _), (y, _)) => {
-                (x, Some(y))
+        let (few, many) = match self {
+            Self::Xor(x, y)
+            | Self::And((x, _), (y, _))
+            | Self::Mask((x, _), (y, _))
+            | Self::Join((x, _), (y, _)) => ([Some(x), Some(y)], Vec::new()),
+            Self::Take(x, _) | Self::Place(x, _) | Self::Parity(x) => ([Some(x), None], Vec::new()),
+            Self::Wide { call, .. } => {
+                ([None, None], Arc::into_inner(call).map_or(Vec::new(), |call| call.operands))
             }
-            Self::Take(x, _) | Self::Place(x, _) | Self::Parity(x) => (x, None),
         };
-        std::iter::once(first).chain(second)
+        few.into_iter().flatten().chain(many.into_iter().map(|(node, _)| node))
     }
 
     pub fn lanes(&self) -> usize {
@@ -71,6 +106,7 @@ impl Gate {
                 (x.lanes, x.lanes, y.lanes)
             }
             Self::Join((x, _), (y, _)) => return x.lanes + y.lanes,
+            Self::Wide { call, .. } => return call.operands[0].0.lanes,
             Self::Parity(x) => return x.lanes,
             Self::Take(x, route) => (route.lanes(), x.lanes, route.sources()),
             Self::Place(x, route) => (route.sources(), x.lanes, route.lanes()),
@@ -92,19 +128,19 @@ impl Gate {
         let earliest = Moment { layer: now, step: 0 };
         let Moment { layer, step } = self.operands().map(|node| node.moment).fold(earliest, Moment::max);
         match self {
-            Self::And(..) => Moment { layer: layer + 1, step: 0 },
+            Self::And(..) | Self::Wide { .. } => Moment { layer: layer + 1, step: 0 },
             _ if self.shuffle().is_some() => Moment { layer, step: (step | 1) + 1 },
             _ => Moment { layer, step: step | 1 },
         }
     }
 
-    /// Computes any gate but an AND.
+    /// Computes any gate that takes no exchange.
     pub fn compute(self) -> Vec<u64> {
         let lanes = self.lanes();
         let planes = if self.operands().any(|node| node.shared) { 3 } else { 1 };
         match self {
             Self::Xor(x, y) => xor(x, y),
-            Self::And(..) => unreachable!("an AND of shares takes an exchange"),
+            Self::And(..) | Self::Wide { .. } => unreachable!("a product of shares takes an exchange"),
             Self::Mask((x, flip), (mask, flip_mask)) => {
                 let mut bits = Vec::with_capacity(x.bits().len());
                 for (index, plane) in x.planes().enumerate() {

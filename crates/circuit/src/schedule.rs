@@ -1,20 +1,20 @@
-//! Running gates: each as early as it can, and all ANDs of a layer in one exchange.
+//! Running gates: each as early as it can, and all the products of a layer in one exchange.
 //!
 //! Whoever asks for one value gets every live gate up to that value's layer run with it, since those
 //! exchanges are being paid for anyway. A node's bits are freed when its last reader has run.
 
 use crate::{
     Circuit, Route, Wire,
-    gate::{Gate, Signed},
-    kernels::{self, fill, words},
+    gate::Gate,
+    layer::{self, Batch, Call, pack, unpack},
     rows,
     wire::Node,
 };
-use bulkhead_sharing::{Joint, Shares};
+use bulkhead_sharing::{Joint, Layer, Shares};
 use std::sync::{Arc, Weak};
 
-/// A layer is cut after the gate that takes it past this, which bounds a message and its buffers.
-const EXCHANGE_ANDS: usize = 1 << 24;
+/// A layer is cut after the gate that takes it past so many opened bits, which bounds its buffers.
+const EXCHANGE_BITS: usize = 1 << 25;
 /// Bounds the memory of gates that have not run.
 const PENDING_GATES: usize = 1 << 18;
 /// Bounds the memory of wires, should all pending ANDs fall in one layer.
@@ -31,14 +31,19 @@ impl Circuit {
     }
 
     /// Reveals these wires to every operator, and returns them as public wires.
+    /// The gates of the next layer go along in the same exchange.
     pub async fn open(&mut self, wires: &[Wire], joint: &mut impl Joint) -> Vec<Wire> {
         if !wires.iter().any(Wire::is_shared) {
             return wires.to_vec();
         }
         self.evaluate(wires, joint).await;
         let secrets = || wires.iter().filter_map(|wire| wire.node.as_ref()).filter(|node| node.shared);
-        let opened = joint.open(&pack(secrets().map(|node| (&**node, false)))).await;
-        self.tally.exchanges += 1;
+        let reveal = pack(secrets().map(|node| (&**node, false)));
+        let mut jobs = self.due(self.now + 1);
+        let local = jobs.split_off(jobs.partition_point(|(node, _)| node.moment.step == 0));
+        let opened = self.run_layer(jobs, reveal, joint).await;
+        self.run_jobs(local, joint).await;
+        self.now += 1;
 
         let mut start = 0;
         let reveal = |wire: &Wire| {
@@ -62,34 +67,39 @@ impl Circuit {
     }
 
     async fn run(&mut self, horizon: u32, joint: &mut impl Joint) {
-        let mut jobs = self.due(horizon).into_iter().peekable();
-        while let Some(first) = jobs.next() {
-            let moment = first.0.moment;
+        let jobs = self.due(horizon);
+        self.run_jobs(jobs, joint).await;
+        self.now = horizon;
+    }
+
+    async fn run_jobs(&mut self, jobs: Vec<Job>, joint: &mut impl Joint) {
+        let mut jobs = jobs.into_iter().peekable();
+        while let Some((node, gate)) = jobs.next() {
+            let moment = node.moment;
             if moment.step % 2 == 1 {
-                first.0.finish(first.1.compute());
+                node.finish(gate.compute());
                 continue;
             }
-            let (route, mut lanes) = (first.1.shuffle().cloned(), first.0.lanes);
-            let mut together = vec![first];
-            while let Some(job) = jobs.next_if(|(node, gate)| {
-                let same_route = gate.shuffle().map(Route::id) == route.as_ref().map(Route::id);
-                node.moment == moment && same_route && (route.is_some() || lanes < EXCHANGE_ANDS)
-            }) {
-                lanes += job.0.lanes;
+            let route = gate.shuffle().cloned();
+            let is_alike = |(node, gate): &Job| {
+                node.moment == moment && gate.shuffle().map(Route::id) == route.as_ref().map(Route::id)
+            };
+            let mut together = vec![(node, gate)];
+            while let Some(job) = jobs.next_if(is_alike) {
                 together.push(job);
             }
-            match route {
-                Some(route) => shuffle(together, &route),
-                None => self.exchange(together, joint).await,
+            match &route {
+                Some(route) => shuffle(together, route),
+                None => drop(self.run_layer(together, Shares::default(), joint).await),
             }
         }
-        self.now = horizon;
     }
 
     /// Takes out the live gates up to a layer, in the order in which they run.
     fn due(&mut self, horizon: u32) -> Vec<Job> {
         let mut jobs = Vec::new();
         self.known.clear();
+        self.known_calls.clear();
         self.backlog = 0;
         self.pending.retain(|node| {
             let Some(node) = node.upgrade() else { return false };
@@ -105,48 +115,33 @@ impl Circuit {
         jobs
     }
 
-    async fn exchange(&mut self, jobs: Vec<Job>, joint: &mut impl Joint) {
-        let side = |index: usize| {
-            pack(jobs.iter().map(move |(_, gate)| {
-                let Gate::And(x, y) = gate else { unreachable!("step 0 of a layer holds only ANDs") };
-                let (node, inverted): &Signed = [x, y][index];
-                (&**node, *inverted)
-            }))
-        };
-        let (x, y) = (side(0), side(1));
-        let products: Vec<_> = jobs.into_iter().map(|(node, _)| node).collect();
-        let layer = joint.and(x, &y).await;
-
-        let mut start = 0;
-        for product in products {
-            product.finish(unpack(&layer.planes, start, product.lanes));
-            start += product.lanes;
+    /// Runs gates that take an exchange, and reveals some bits beside them.
+    async fn run_layer(&mut self, jobs: Vec<Job>, reveal: Shares, joint: &mut impl Joint) -> Vec<u64> {
+        let mut part = Vec::new();
+        let mut opened_bits = 0;
+        for call in layer::calls(jobs, self.shape) {
+            if opened_bits >= EXCHANGE_BITS {
+                self.exchange(std::mem::take(&mut part), Shares::default(), joint).await;
+                opened_bits = 0;
+            }
+            opened_bits += call.opened_bits();
+            part.push(call);
         }
-        self.tally.ands += start as u64;
+        self.exchange(part, reveal, joint).await
+    }
+
+    async fn exchange(&mut self, calls: Vec<Call>, reveal: Shares, joint: &mut impl Joint) -> Vec<u64> {
         self.tally.exchanges += 1;
-    }
-}
-
-/// Lays shared nodes end to end, with no gap between them and zeros after the last.
-fn pack<'a>(nodes: impl Iterator<Item = (&'a Node, bool)> + Clone) -> Shares {
-    let total = words(nodes.clone().map(|(node, _)| node.lanes).sum());
-    let (mut planes, mut length) = ([(); 3].map(|()| Vec::with_capacity(total)), 0);
-    for (node, inverted) in nodes {
-        for ((to, from), flip) in planes.iter_mut().zip(node.planes()).zip([inverted, false, false]) {
-            kernels::append(to, length, from, node.lanes, fill(flip));
+        self.tally.ands += calls.iter().map(|call| call.products() as u64).sum::<u64>();
+        let by_template = layer::by_template(calls).into_iter();
+        let (batches, gates): (Vec<_>, _) =
+            by_template.map(|(template, calls)| Batch::pack(template, calls)).unzip();
+        let outcome = joint.exchange(Layer { gates, reveal }).await;
+        for (batch, outputs) in batches.into_iter().zip(outcome.outputs) {
+            batch.finish(&outputs);
         }
-        length += node.lanes;
+        outcome.revealed
     }
-    Shares { planes }
-}
-
-fn unpack(planes: &[Vec<u64>], start: usize, lanes: usize) -> Vec<u64> {
-    let mut bits = Vec::with_capacity(planes.len() * words(lanes));
-    for plane in planes {
-        kernels::read(&mut bits, plane, start, words(lanes), 0);
-        kernels::trim(&mut bits, lanes);
-    }
-    bits
 }
 
 /// Moves many wires along one route that is out of order, 64 planes to a word.

@@ -1,6 +1,9 @@
 //! Wires, and the nodes that they share.
 
-use crate::{gate::Gate, kernels::words};
+use crate::{
+    gate::{Gate, Signed},
+    kernels::words,
+};
 use std::{
     ops::Not,
     sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError},
@@ -36,6 +39,10 @@ impl Wire {
         Self { node: Some(node), inverted: false }
     }
 
+    pub(crate) fn signed((node, inverted): Signed) -> Self {
+        Self { node: Some(node), inverted }
+    }
+
     pub(crate) fn flipped(mut self, flip: bool) -> Self {
         self.inverted ^= flip;
         self
@@ -67,7 +74,7 @@ impl Not for &Wire {
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Moment {
     pub layer: u32,
-    /// 0 for the layer's ANDs. After them come local gates at odd steps, and shuffles at even ones.
+    /// 0 for the layer's products. After them come local gates at odd steps, and shuffles at even ones.
     pub step: u32,
 }
 

@@ -34,8 +34,8 @@ fn each_layer_saved_in_a_comparison_costs_one_and() {
 
 #[test]
 fn a_comparison_turns_shallow_when_a_layer_is_worth_more_than_its_lanes() {
-    assert_eq!(cost(Shape { ands_per_layer: LANES as u64 }, less).1, 32);
-    assert_eq!(cost(Shape { ands_per_layer: LANES as u64 + 1 }, less).1, 6);
+    assert_eq!(cost(Shape::narrow(LANES as u64), less).1, 32);
+    assert_eq!(cost(Shape::narrow(LANES as u64 + 1), less).1, 6);
 }
 
 #[test]
@@ -57,8 +57,7 @@ fn division_is_right_for_operands_of_all_lengths_and_digits_of_all_widths() {
         let xs: Vec<u64> = (0..lanes).map(|lane| lane >> y_bits).collect();
         let ys: Vec<u64> = (0..lanes).map(|lane| lane % (1 << y_bits)).collect();
         for ands_per_layer in [0, 10 * lanes, 30 * lanes, 100 * lanes, u64::MAX] {
-            let mut shape = Shape::SMALL;
-            shape.ands_per_layer = ands_per_layer;
+            let shape = Shape::narrow(ands_per_layer);
             let mut circuit = Circuit::new(shape);
             let [x, y] = [(&xs, x_bits), (&ys, y_bits)].map(|(values, bits)| {
                 let public = circuit.public_number(values, bits);
@@ -93,7 +92,7 @@ fn a_shallow_minimum_is_no_deeper_than_its_comparison() {
         circuit.select(&less, x, y)
     };
     assert_eq!(cost(Shape::SMALL, minimum), (32 + 32, 33));
-    assert_eq!(cost(Shape { ands_per_layer: 2 * LANES as u64 }, minimum), (58 + 32, 7));
+    assert_eq!(cost(Shape::narrow(2 * LANES as u64), minimum), (58 + 32, 7));
     assert_eq!(cost(Shape::SHALLOW, minimum).1, 6);
 }
 

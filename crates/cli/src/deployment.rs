@@ -51,10 +51,10 @@ pub struct Compilation {
     /// How many shards a round's auctions fall into [default: one for each worker]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
     pub shards: Option<u16>,
-    /// How many batches of one shard are computed side by side
-    #[arg(long, value_name = "N", default_value_t = Shape::STANDARD.streams())]
+    /// How many batches of one shard are computed side by side [default: 4, or 8 on a slow network]
+    #[arg(long, value_name = "N")]
     #[arg(value_parser = clap::value_parser!(u8).range(1..=i64::from(Shape::LARGEST.streams())))]
-    pub streams: u8,
+    pub streams: Option<u8>,
     /// The memory that one auction may take. No party is admitted whose slots could make one larger
     #[arg(long, value_name = "MIB", default_value_t = bulkhead_deployment::AUCTION_BUDGET_BYTES >> 20)]
     pub auction_budget: u64,
@@ -86,7 +86,8 @@ impl Compilation {
     pub fn describe(&self, name: &str, rule: &Rule, workers: usize) -> Program {
         let shards = self.shards.unwrap_or(workers.clamp(1, u16::MAX.into()) as u16);
         let doublings = Shape::STANDARD.block_groups().ilog2() as u8;
-        let shape = Shape::new(self.streams, doublings).unwrap_or(Shape::STANDARD);
+        let shape =
+            Shape::new(self.streams.unwrap_or(rule.engine.streams()), doublings).unwrap_or(Shape::STANDARD);
         let most_bids = rule.engine.most_bids_within(self.auction_budget.saturating_mul(1 << 20));
         let program = bulkhead_deployment::describe(name, &rule.source, &rule.engine, shards, shape);
         Program { max_auction_bids: Some(most_bids), ..program }

@@ -5,10 +5,10 @@
 //! ```
 
 use anyhow::{Context, Result, anyhow};
-use bulkhead_compiler::{Options, compile};
-use bulkhead_engine::{Batch, Engine, Shape};
+use bulkhead_compiler::{Network, Options, compile};
+use bulkhead_engine::{Batch, Engine};
 use bulkhead_primitives::{AuctionId, Party, Window};
-use bulkhead_sharing::{Carry, InTheClear, Joint, Rows, Shares};
+use bulkhead_sharing::{Carry, InTheClear, Joint, Layer, Outcome, Rows, Shares};
 use bulkhead_workload::Tidewater;
 use clap::Parser;
 use futures::executor::block_on;
@@ -29,12 +29,12 @@ struct Arguments {
     /// Mean bids in an auction.
     #[arg(long, default_value_t = 200)]
     bids: u32,
-    /// The round's 2,000 auctions are cleared in this many batches, here one after another.
-    #[arg(long, default_value_t = 4)]
-    batches: u32,
-    /// What a layer is worth in ANDs. Each gives a row.
-    #[arg(long, value_delimiter = ',', default_values_t = [0, 10_000, 69_444, 416_666, u64::MAX])]
-    shapes: Vec<u64>,
+    /// The round trip in milliseconds to compile for, at 1 Gbit/s. Without it, the default network.
+    #[arg(long)]
+    rtt_ms: Option<u32>,
+    /// Lists the gates of each exchange of the first batch.
+    #[arg(long)]
+    trace: bool,
     /// The time is the least of so many runs.
     #[arg(long, default_value_t = 3)]
     runs: usize,
@@ -45,27 +45,35 @@ struct Arguments {
 fn main() -> Result<()> {
     let arguments = Arguments::parse();
     let source = std::fs::read_to_string(&arguments.program).context("cannot read the program")?;
-    let options = Options { naive: arguments.naive, ..Options::default() };
+    let far = |rtt_ms: u32| Network { round_trip_micros: 1_000 * rtt_ms, megabits_per_second: 1_000 };
+    let options = Options { naive: arguments.naive, network: arguments.rtt_ms.map(far).unwrap_or_default() };
     let engine = Engine::new(Arc::new(compile(&source, options).map_err(|errors| anyhow!("{errors:?}"))?));
+    // One batch for each stream, here one after another.
+    let streams = u32::from(engine.streams());
     let batch = |seed: u32| -> Result<Batch> {
-        let (auctions, bids) = (2_000 / arguments.batches, arguments.bids);
+        let (auctions, bids) = (2_000 / streams, arguments.bids);
         let traffic = Tidewater { auctions, bids, seed: seed.into(), ..Tidewater::default() };
         Ok(engine.batch_of(&traffic.generate(engine.interface())?, Window::first(0))?)
     };
-    let batches: Vec<_> = (0..arguments.batches).map(batch).collect::<Result<_>>()?;
+    let batches: Vec<_> = (0..streams).map(batch).collect::<Result<_>>()?;
     let count = |input: usize| batches.iter().map(|batch| batch.inputs[input].senders.len()).sum();
     let counts: Vec<usize> = (0..batches[0].inputs.len()).map(count).collect();
     let bids = counts.iter().sum::<usize>() as f64;
 
-    println!("{bids} bids\nANDs a layer is worth | ANDs a bid | estimated | exchanges | core-ms");
-    for ands_per_layer in arguments.shapes {
-        let engine = engine.clone().with_shape(Shape { ands_per_layer });
+    println!(
+        "{bids} bids\n    circuits | products a bid | estimated | opened bits a bid | exchanges | core-ms"
+    );
+    for (name, engine) in [("prepared", engine.clone()), ("unprepared", engine.unprepared())] {
+        if arguments.trace {
+            block_on(engine.clear(&batches[0], &mut Untimed { trace: true, ..Untimed::default() }))?;
+        }
         let runs: Vec<_> = (0..arguments.runs).map(|_| measure(&engine, &batches)).collect::<Result<_>>()?;
         let cost = runs.into_iter().min_by_key(|cost| cost.time).context("no runs")?;
         let estimated = engine.estimate(0, 2_000, &counts).and_gates;
-        let [ands, estimated] = [cost.ands, estimated].map(|ands| ands as f64 / bids);
+        let [ands, estimated, opened] =
+            [cost.ands, estimated, cost.opened_bits].map(|count| count as f64 / bids);
         let (exchanges, ms) = (cost.exchanges, cost.time.as_secs_f64() * 1e3);
-        println!("{ands_per_layer:21} | {ands:10.1} | {estimated:9.1} | {exchanges:9} | {ms:7.1}");
+        println!("{name:>12} | {ands:14.1} | {estimated:9.1} | {opened:17.1} | {exchanges:9} | {ms:7.1}");
     }
     Ok(())
 }
@@ -73,6 +81,7 @@ fn main() -> Result<()> {
 #[derive(Default)]
 struct Cost {
     ands: u64,
+    opened_bits: u64,
     /// Of the batch that has most.
     exchanges: u64,
     time: Duration,
@@ -85,6 +94,7 @@ fn measure(engine: &Engine, batches: &[Batch]) -> Result<Cost> {
         block_on(engine.clear(batch, &mut joint))?;
         cost.time += start.elapsed() - joint.spent;
         cost.ands += joint.plain.ands;
+        cost.opened_bits += joint.plain.opened_bits;
         cost.exchanges = cost.exchanges.max(joint.plain.exchanges);
     }
     Ok(cost)
@@ -95,18 +105,20 @@ fn measure(engine: &Engine, batches: &[Batch]) -> Result<Cost> {
 struct Untimed {
     plain: InTheClear,
     spent: Duration,
+    trace: bool,
 }
 
 impl Joint for Untimed {
-    async fn and(&mut self, x: Shares, y: &Shares) -> Shares {
+    async fn exchange(&mut self, layer: Layer) -> Outcome {
         let start = Instant::now();
-        let product = self.plain.and(x, y).await;
+        if self.trace {
+            let gates =
+                layer.gates.iter().map(|gates| format!("{:?} x {}", gates.template, 64 * gates.words()));
+            println!("{:4} {}", self.plain.exchanges, gates.collect::<Vec<_>>().join(", "));
+        }
+        let outcome = self.plain.exchange(layer).await;
         self.spent += start.elapsed();
-        product
-    }
-
-    async fn open(&mut self, x: &Shares) -> Vec<u64> {
-        self.plain.open(x).await
+        outcome
     }
 
     fn random(&mut self, words: usize) -> Shares {

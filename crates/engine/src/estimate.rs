@@ -7,32 +7,56 @@ use bulkhead_language::{
     scalar::Scalar,
 };
 use bulkhead_primitives::{Party, Window};
-use bulkhead_sharing::InTheClear;
+use bulkhead_sharing::{InTheClear, Shape as Layout, Usage};
 use futures::FutureExt;
 
-/// An operator sends each peer one bit for an AND's triple, and two to use it.
-const BITS_PER_AND: u64 = 3;
-const BATCHES: u64 = bulkhead_sharing::Shape::STANDARD.streams() as u64;
+/// Wide gates need a pool for each template, which is worth keeping only if an exchange takes as long as sending
+/// this many bits to each peer. That is about 10 ms at 1 Gbit/s, or 2 ms at 5.
+const WIDE_FROM_BITS: u64 = 800_000;
+/// A fast link is no reason to go wide: then the processors are the limit, and not the link.
+const FASTEST_MEGABITS: u64 = 2_500;
+/// With wide gates more batches run side by side, so that one's bytes leave while the others wait.
+const WIDE_STREAMS: u8 = 8;
+/// A product that is ready costs only the drawing of its mask.
+const PREPARED_PRODUCT: u64 = Shape::OPENED_BIT / 8;
+/// One that is made on demand costs a whole bit to each peer, where a folded opening costs half of one.
+const UNPREPARED_PRODUCT: u64 = 2 * Shape::OPENED_BIT;
 /// A real round's sizes are not known in advance, so a dry run takes auctions in these proportions.
 const SAMPLE: [usize; 8] = [8, 2, 24, 4, 12, 3, 6, 5];
 /// A dry run has no more bids than this in its mean auction. The rest is scaled.
 const MAX_SAMPLE_BIDS: usize = 1 << 12;
 
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Estimate {
+    /// Prepared products. An AND takes one.
     pub and_gates: u64,
     /// One after another, each taking half a round trip.
     pub exchanges: u64,
     /// By each operator, for triples, ANDs and openings.
     pub sent_bytes: u64,
+    /// After the close, by all streams together.
+    pub opened_bits: u64,
+    pub usage: Usage,
 }
 
-/// A layer costs half a round trip, and an AND costs the time to send its bits to every peer. The batches of a
+/// How many bits an operator can send to each peer in half a round trip, if it sends so many megabits a second.
+fn bits_in_flight(compiled: &Compiled, megabits: u64) -> u64 {
+    u64::from(compiled.options.network.round_trip_micros) * megabits / 2 / peers(compiled)
+}
+
+/// A layer costs half a round trip, and a gate costs the time to send its bits to every peer. The batches of a
 /// shard run side by side, so they wait together but take turns on the link.
 pub fn shape(compiled: &Compiled) -> Shape {
-    let network = compiled.options.network;
-    let bits_in_flight = u64::from(network.round_trip_micros) * u64::from(network.megabits_per_second) / 2;
-    Shape { ands_per_layer: bits_in_flight / (BITS_PER_AND * peers(compiled) * BATCHES) }
+    let megabits = u64::from(compiled.options.network.megabits_per_second);
+    let usable_bits = bits_in_flight(compiled, megabits.min(FASTEST_MEGABITS));
+    if usable_bits < WIDE_FROM_BITS {
+        // An AND takes one bit for its triple, and two to use it.
+        return Shape::narrow(
+            bits_in_flight(compiled, megabits) / (3 * u64::from(Layout::STANDARD.streams())),
+        );
+    }
+    let opened_bits = 2 * usable_bits / u64::from(WIDE_STREAMS);
+    Shape::wide(opened_bits * Shape::OPENED_BIT, PREPARED_PRODUCT)
 }
 
 fn peers(compiled: &Compiled) -> u64 {
@@ -40,6 +64,19 @@ fn peers(compiled: &Compiled) -> u64 {
 }
 
 impl Engine {
+    /// How many streams the cost model counts on.
+    pub fn streams(&self) -> u8 {
+        if self.shape.is_wide() { WIDE_STREAMS } else { Layout::STANDARD.streams() }
+    }
+
+    /// With the circuits that are quickest when no product has been prepared. They give the same results.
+    pub fn unprepared(&self) -> Self {
+        if !self.shape.is_wide() {
+            return self.clone();
+        }
+        self.clone().with_shape(Shape::wide(self.shape.exchange, UNPREPARED_PRODUCT))
+    }
+
     /// The cost of one stage of so many auctions with so many bids in all for each input.
     ///
     /// It runs a few made-up auctions in the clear and scales up, which takes some milliseconds. Nothing may
@@ -52,19 +89,21 @@ impl Engine {
         let largest_mean = bids_per_input.iter().max().map_or(0, |bids| bids / auctions);
         let thinning = largest_mean.div_ceil(MAX_SAMPLE_BIDS).max(1);
         let scale = |count: u64| count.saturating_mul((auctions * thinning) as u64) / sample.len() as u64;
-        let shape =
-            Shape { ands_per_layer: self.shape.ands_per_layer.saturating_mul(BATCHES) / scale(1).max(1) };
+        let mut shape = self.shape;
+        shape.exchange = shape.exchange.saturating_mul(self.streams().into()) / scale(1).max(1);
         let count = |input: usize, weight: usize| {
             let in_sample = bids_per_input.get(input).map_or(0, |bids| bids.saturating_mul(sample.len()))
                 / (auctions * thinning);
             in_sample.saturating_mul(weight).div_ceil(sample.iter().sum())
         };
         let joint = self.clone().with_shape(shape).dry_run(stage, sample, count).unwrap_or_default();
-        let sent_bits = scale(joint.ands * BITS_PER_AND + joint.opened_bits);
+        let sent_bits = scale(joint.ands + joint.opened_bits);
         Estimate {
             and_gates: scale(joint.ands),
             exchanges: joint.exchanges,
             sent_bytes: sent_bits.saturating_mul(peers(&self.compiled)) / 8,
+            opened_bits: scale(joint.opened_bits),
+            usage: joint.usage.with_products(scale(joint.ands)),
         }
     }
 

@@ -58,8 +58,7 @@ impl Engine {
     /// smaller but share the link.
     pub fn in_one_batch(&self) -> Self {
         let mut shape = self.shape;
-        shape.ands_per_layer =
-            shape.ands_per_layer.saturating_mul(bulkhead_sharing::Shape::STANDARD.streams() as u64);
+        shape.exchange = shape.exchange.saturating_mul(self.streams().into());
         self.clone().with_shape(shape)
     }
 

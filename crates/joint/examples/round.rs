@@ -107,6 +107,7 @@ impl Operator {
             seeds: self.seeds.clone(),
             shard: Window { round, ..Window::first(0) }.shard(0),
             shape,
+            network: bulkhead_joint::Network::LOCAL,
             prefix: Bytes::copy_from_slice(&round.to_le_bytes()),
         };
         let computation = Arc::new(Computation::start(config, Outlet(self.mesh.clone())));
@@ -176,7 +177,7 @@ async fn round(
 
     let meter = Meter::start(operators);
     if !arguments.cold {
-        computations.iter().for_each(|computation| computation.want(ands));
+        computations.iter().for_each(|computation| computation.want(&bulkhead_sharing::Usage::of_ands(ands)));
         while computations.iter().any(|computation| computation.ready_ands() < ands) {
             pause(2).await;
         }

@@ -1,6 +1,10 @@
 //! Who we are, and what we think of each peer.
 
-use crate::{Config, Sink, each::Each, wire::Message};
+use crate::{
+    Config, Network, Sink,
+    each::Each,
+    wire::{Message, Series},
+};
 use bulkhead_host::Host;
 use bulkhead_primitives::{Committee, OperatorId, Roster, SecretKey, Shard, Signed, Statement, Time};
 use bulkhead_sharing::{BlockName, Evidence, Seeds, Shape, triples::Block};
@@ -21,6 +25,7 @@ pub struct Context {
     pub seeds: Arc<Seeds>,
     pub shard: Shard,
     pub shape: Shape,
+    pub network: Network,
     key: SecretKey,
     prefix: Bytes,
     sink: Box<dyn Sink>,
@@ -38,7 +43,7 @@ struct Peer {
 
 impl Context {
     pub fn new(
-        Config { host, roster, key, seeds, shard, shape, prefix }: Config,
+        Config { host, roster, key, seeds, shard, shape, network, prefix }: Config,
         sink: Box<dyn Sink>,
     ) -> Self {
         let (committee, me) = (roster.committee(), seeds.operator());
@@ -46,7 +51,20 @@ impl Context {
             seeds.committee() == committee && roster.key(me) == Some(key.public()),
             "the seeds are this key's"
         );
-        Self { host, roster, committee, me, seeds, shard, shape, key, prefix, sink, peers: Mutex::default() }
+        Self {
+            host,
+            roster,
+            committee,
+            me,
+            seeds,
+            shard,
+            shape,
+            network,
+            key,
+            prefix,
+            sink,
+            peers: Mutex::default(),
+        }
     }
 
     pub fn peers(&self) -> impl Iterator<Item = OperatorId> + Clone + use<> {
@@ -58,9 +76,9 @@ impl Context {
         self.committee.quorum() - 1
     }
 
-    pub fn block(&self, stream: u8, index: u32) -> Block {
+    pub fn block(&self, series: Series, index: u32) -> Block {
         let name =
-            BlockName { shard: self.shard, epoch: self.seeds.epoch(), shape: self.shape, stream, index };
+            BlockName::new(self.shard, self.seeds.epoch(), self.shape, series.stream, series.template, index);
         Block::new(&self.seeds, name)
     }
 

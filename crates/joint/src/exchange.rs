@@ -118,8 +118,12 @@ impl Exchange {
         }
     }
 
-    pub fn forget_requests(&mut self, peer: OperatorId) {
+    /// The peer's report of its progress may have overtaken its greeting, so this too asks for what is missed.
+    pub fn forget_requests(&mut self, context: &Context, peer: OperatorId) {
         self.peers[peer].asked = 0;
+        if self.waiting.is_some() {
+            self.ask_if_missed(context, peer);
+        }
     }
 
     fn ask_if_missed(&mut self, context: &Context, peer: OperatorId) {

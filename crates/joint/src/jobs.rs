@@ -2,7 +2,7 @@
 
 use crate::{
     context::Context,
-    wire::{Message, Part},
+    wire::{Message, Part, Series},
 };
 use bulkhead_primitives::{OperatorId, Signed};
 use bulkhead_sharing::{
@@ -40,9 +40,9 @@ pub enum Done {
 
 impl Job {
     /// Also sends everyone what comes of it.
-    pub fn run(self, context: &Context, stream: u8, index: u32) -> Done {
-        let block = || context.block(stream, index);
-        let broadcast = |part| context.broadcast(&Message::Block { stream, index, part });
+    pub fn run(self, context: &Context, series: Series, index: u32) -> Done {
+        let block = || context.block(series, index);
+        let broadcast = |part| context.broadcast(&Message::Block { series, index, part });
         match self {
             Self::Multiply => {
                 let products = Bytes::from(block().products());

@@ -17,7 +17,7 @@
 //! Being named lowers no threshold. A named operator's word is looked at last, and only if the others' does
 //! not suffice.
 //!
-//! Memory grows with the work done, by three bits for each AND: what was sent, for laggards to ask for.
+//! Memory grows with the work done, by a bit for each product and each opened bit: what was sent, for laggards to ask for.
 
 mod audit;
 mod context;
@@ -28,6 +28,7 @@ mod making;
 mod overdue;
 mod pool;
 mod stream;
+mod supply;
 pub mod wire;
 
 pub use stream::Stream;
@@ -35,7 +36,7 @@ pub use wire::MAX_FRAME_BYTES;
 
 use bulkhead_host::{Host, Task};
 use bulkhead_primitives::{Digest, OperatorId, Roster, SecretKey, Shard};
-use bulkhead_sharing::{CarryPads, Evidence, PadBook, Seeds, Shape};
+use bulkhead_sharing::{CarryPads, Evidence, PadBook, Seeds, Shape, Usage};
 use bytes::Bytes;
 use context::Context;
 use exchange::Exchange;
@@ -43,7 +44,7 @@ use parking_lot::Mutex;
 use pool::Pool;
 use std::{sync::Arc, time::Duration};
 use tokio::sync::Notify;
-use wire::Message;
+use wire::{Message, Series};
 
 /// How often we look for what is overdue.
 const RETRY_TICK: Duration = Duration::from_millis(100);
@@ -56,8 +57,22 @@ pub struct Config {
     pub seeds: Arc<Seeds>,
     pub shard: Shard,
     pub shape: Shape,
+    pub network: Network,
     /// Goes in front of every frame, so that the caller can route frames without copying them.
     pub prefix: Bytes,
+}
+
+/// The links between operators, as the deployment declares them. It sets paces and timers, and decides no value.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Network {
+    pub round_trip: Duration,
+    /// What one operator can send to all its peers together.
+    pub bytes_a_second: u64,
+}
+
+impl Network {
+    /// One machine, or one data centre.
+    pub const LOCAL: Self = Self { round_trip: Duration::from_millis(1), bytes_a_second: 1_250_000_000 };
 }
 
 /// Where a computation's output goes. Neither method may block, or call back into the computation.
@@ -98,13 +113,14 @@ impl Computation {
             |stream| Channel { exchange: Mutex::new(Exchange::new(stream)), arrived: Notify::new() };
         let shared = Arc::new(Shared {
             context: Context::new(config, Box::new(sink)),
-            pool: Mutex::new(Pool::new(streams)),
+            pool: Mutex::new(Pool::default()),
             signals: pool::Signals::new(streams),
             streams: (0..streams).map(channel).collect(),
         });
         let workers = host.parallelism().clamp(1, 2 * usize::from(streams));
         let mut tasks: Vec<_> = (0..workers).map(|_| host.spawn_heavy(pool::work(shared.clone()))).collect();
         tasks.push(host.spawn(pool::lose_patience(shared.clone())));
+        tasks.push(host.spawn(pool::pace(shared.clone())));
         tasks.push(host.spawn(retry(shared.clone())));
         shared.context.broadcast(&Message::Hello);
         Self { shared, _tasks: tasks }
@@ -127,20 +143,20 @@ impl Computation {
         self.shared.start_afresh(to);
     }
 
-    /// Makes triples for so many ANDs in all, evenly over the streams. Operators need not want the same:
-    /// each joins in whatever t + 1 others are making.
-    pub fn want(&self, ands: u64) {
-        /// The rest is made on demand. A triple that is ready takes two bits.
-        const MOST_AHEAD: u64 = 1 << 30;
+    /// Prepares for so many gates in all, evenly over the streams, in place of whatever was wanted before.
+    /// Operators need not want the same: each joins in whatever t + 1 others are making.
+    pub fn want(&self, usage: &Usage) {
         let shape = self.shared.context.shape;
-        let blocks = ands.min(MOST_AHEAD).div_ceil(shape.block_ands() * u64::from(shape.streams())) as u32;
-        self.shared
-            .with_pool(|pool, turn| (0..shape.streams()).for_each(|stream| pool.want(turn, stream, blocks)));
+        let mut wanted = Vec::new();
+        for (template, blocks) in usage.scaled(1, shape.streams().into()).blocks(shape) {
+            wanted.extend((0..shape.streams()).map(|stream| (Series { stream, template }, blocks)));
+        }
+        self.shared.with_pool(|pool, turn| pool.want(turn, &wanted));
     }
 
-    /// How many triples are made and not yet taken by a stream.
+    /// How many products are made and not yet taken by a stream.
     pub fn ready_ands(&self) -> u64 {
-        self.shared.pool.lock().ready_blocks() * self.shared.context.shape.block_ands()
+        self.shared.pool.lock().ready_products(self.shared.context.shape)
     }
 
     /// Says that there is evidence against an operator.
@@ -180,14 +196,18 @@ impl Shared {
         match message {
             Message::Hello => self.start_afresh(from),
             Message::Progress { stream, blocks, vectors } => {
-                self.with_pool(|pool, turn| pool.note_missed(turn, from, stream, blocks));
+                for (template, blocks) in blocks {
+                    self.with_pool(|pool, turn| {
+                        pool.note_missed(turn, from, Series { stream, template }, blocks)
+                    });
+                }
                 self.channel(stream).exchange.lock().note_missed(context, from, vectors);
             }
-            Message::Block { stream, index, part } => {
+            Message::Block { series, index, part } => {
                 let is_request = matches!(part, wire::Part::Want(_));
-                self.with_pool(|pool, turn| pool.receive(turn, from, stream, index, part));
+                self.with_pool(|pool, turn| pool.receive(turn, from, series, index, part));
                 if is_request {
-                    self.tell_progress(from, stream);
+                    self.tell_progress(from, series.stream);
                 }
             }
             Message::Vector { name, signature, shares } => {
@@ -207,7 +227,7 @@ impl Shared {
     /// Whatever was on its way between us and this peer may be lost.
     fn start_afresh(&self, peer: OperatorId) {
         for stream in 0..self.context.shape.streams() {
-            self.channel(stream).exchange.lock().forget_requests(peer);
+            self.channel(stream).exchange.lock().forget_requests(&self.context, peer);
             self.tell_progress(peer, stream);
         }
     }
@@ -216,7 +236,7 @@ impl Shared {
     fn tell_progress(&self, to: OperatorId, stream: u8) {
         let blocks = self.pool.lock().started_blocks(stream);
         let vectors = self.channel(stream).exchange.lock().sent_vectors();
-        if blocks > 0 || vectors > 0 {
+        if !blocks.is_empty() || vectors > 0 {
             self.context.send(to, &Message::Progress { stream, blocks, vectors });
         }
     }

@@ -1,4 +1,4 @@
-//! One block of triples at one operator.
+//! One block of prepared products at one operator.
 //!
 //! ```text
 //! products ──> all operators' agree ───────────────────────────────> corrections
@@ -14,7 +14,7 @@ use crate::{
     each::Each,
     jobs::{Done, Job},
     overdue::Overdue,
-    wire::{Message, Part, Want},
+    wire::{Message, Part, Series, Want},
 };
 use bulkhead_primitives::{OperatorId, Signed};
 use bulkhead_sharing::{
@@ -57,9 +57,8 @@ pub enum Event {
     Proved(Corrections),
 }
 
-#[derive(Default)]
 pub struct Making {
-    stream: u8,
+    series: Series,
     index: u32,
     operators: Each<Contribution>,
     /// A job is running.
@@ -75,12 +74,23 @@ pub struct Making {
 }
 
 impl Making {
-    pub fn new(stream: u8, index: u32) -> Self {
-        Self { stream, index, ..Self::default() }
+    pub fn new(series: Series, index: u32) -> Self {
+        Self {
+            series,
+            index,
+            operators: Each::default(),
+            busy: false,
+            checked_all: false,
+            proving: false,
+            stuck: false,
+            finished: false,
+            overdue: Overdue::default(),
+            patience_spent: 0,
+        }
     }
 
     fn message(&self, part: Part) -> Message {
-        Message::Block { stream: self.stream, index: self.index, part }
+        Message::Block { series: self.series, index: self.index, part }
     }
 
     pub fn start_proving(&mut self, context: &Context) {
@@ -143,7 +153,8 @@ impl Making {
             }
             _ => return,
         };
-        let bytes = if matches!(part, Part::Answers(_)) { 0 } else { context.shape.block_bytes() };
+        let block_bytes = context.shape.of_template(self.series.template).block_bytes();
+        let bytes = if matches!(part, Part::Answers(_)) { 0 } else { block_bytes };
         context.resend(to, bytes, || context.frame(&self.message(part)));
     }
 

@@ -6,13 +6,13 @@ use crate::{
     each::Each,
     jobs::{Done, Job},
     making::{Event, Making},
-    wire::Part,
+    supply::Supply,
+    wire::{Part, Series},
 };
-use bulkhead_primitives::OperatorId;
-use bulkhead_sharing::triples::Corrections;
+use bulkhead_primitives::{OperatorId, Time};
+use bulkhead_sharing::{Shape, Template, triples::Corrections};
 use std::{
     collections::{BTreeMap, BTreeSet},
-    ops::Range,
     sync::Arc,
     time::Duration,
 };
@@ -20,22 +20,33 @@ use tokio::sync::Notify;
 
 /// How hard the pool works.
 struct Pace {
-    /// Blocks in the making at once, in each stream.
+    /// Blocks in the making at once, in each series.
     depth: u32,
     /// How many ticks a quorum of products waits for the rest.
     patience: u32,
+    /// Blocks that nobody waits for take one part in so many of the link.
+    link_parts: u32,
 }
 
 const PATIENCE_TICK: Duration = Duration::from_millis(10);
-const AHEAD_OF_NEED: Pace = Pace { depth: 2, patience: 30 };
-const DURING_EVALUATION: Pace = Pace { depth: 8, patience: 5 };
-/// What peers send for so many blocks beyond our first unfinished one is kept. The rest is asked for later.
-const BUFFERED_BLOCKS: u32 = 3 * DURING_EVALUATION.depth;
+/// Before the close, receipts and seals must not queue behind products.
+const AHEAD_OF_NEED: Pace = Pace { depth: 2, patience: 30, link_parts: 3 };
+const DURING_EVALUATION: Pace = Pace { depth: 8, patience: 5, link_parts: 1 };
+/// Timers are coarse, so the pool may run so far ahead of its pace.
+const BURST: Duration = Duration::from_millis(4);
+/// Of the blocks that we have not started, we keep what one peer sends for so many. The rest is asked for later.
+const EARLY_BLOCKS: u32 = 128;
+
+/// On a slow network more blocks must be in flight to keep up the same rate: so many times as many.
+fn stretch(context: &Context) -> u32 {
+    (1 + context.network.round_trip.as_millis() / 50).min(8) as u32
+}
 
 /// What the pool's tasks, and the streams, wait for.
 pub struct Signals {
     work: Notify,
     stragglers: Notify,
+    unstarted: Notify,
     finished: Vec<Notify>,
 }
 
@@ -44,6 +55,7 @@ impl Signals {
         Self {
             work: Notify::new(),
             stragglers: Notify::new(),
+            unstarted: Notify::new(),
             finished: (0..streams).map(|_| Notify::new()).collect(),
         }
     }
@@ -56,23 +68,6 @@ pub struct Turn<'a> {
     signals: &'a Signals,
 }
 
-/// One stream's blocks.
-#[derive(Default)]
-struct Supply {
-    blocks: BTreeMap<u32, Making>,
-    /// Finished, and not yet taken.
-    ready: BTreeMap<u32, Corrections>,
-    /// From the first block that is not finished to the first that is not started.
-    in_the_making: Range<u32>,
-    wanted: u32,
-    /// How many blocks are made beyond those that the stream needs. It grows whenever the stream has to wait.
-    lead: u32,
-    /// How many blocks each peer seems to have started.
-    heard: Each<u32>,
-    /// What a peer sent for blocks below this may have gone astray.
-    missed: Each<u32>,
-}
-
 /// Whether new blocks go straight to proofs. Each time that hoping fails, it is tried again more slowly, so
 /// a peer that comes and goes cannot make us wait for it often.
 struct Hope {
@@ -81,164 +76,227 @@ struct Hope {
     passes_needed: u32,
 }
 
+impl Default for Hope {
+    fn default() -> Self {
+        Self { given_up: false, passes: 0, passes_needed: 2 }
+    }
+}
+
+#[derive(Default)]
 pub struct Pool {
-    supplies: Vec<Supply>,
-    /// The started blocks that may have a job, by index and stream: the order in which they will be needed.
-    stirred: BTreeSet<(u32, u8)>,
+    supplies: BTreeMap<Series, Supply>,
+    /// The started blocks that may have a job. Those that a stream needs come first, and then the lowest.
+    stirred: BTreeSet<(Urgency, u32, Series)>,
+    /// How many unstarted blocks we keep messages for on each peer's word.
+    early_blocks: Each<u32>,
+    /// When the blocks that were started so far will have had their share of the link.
+    link_free_at: Time,
     hope: Hope,
     evaluating: bool,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Urgency {
+    Needed,
+    AheadOfNeed,
+}
+
 impl Pool {
-    pub fn new(streams: u8) -> Self {
-        Self {
-            supplies: (0..streams).map(|_| Supply::default()).collect(),
-            stirred: BTreeSet::new(),
-            hope: Hope { given_up: false, passes: 0, passes_needed: 2 },
-            evaluating: false,
+    fn supply(&mut self, series: Series) -> &mut Supply {
+        self.supplies.entry(series).or_default()
+    }
+
+    fn all_series(&self) -> Vec<Series> {
+        self.supplies.keys().copied().collect()
+    }
+
+    fn pace(&self, context: &Context) -> Pace {
+        let pace = if self.evaluating { DURING_EVALUATION } else { AHEAD_OF_NEED };
+        // A peer that only joins in starts a trip later than those who want the block.
+        let trip_ticks = (context.network.round_trip.as_millis() / PATIENCE_TICK.as_millis()) as u32;
+        Pace { depth: pace.depth * stretch(context), patience: pace.patience + trip_ticks / 2, ..pace }
+    }
+
+    pub fn ready_products(&self, shape: Shape) -> u64 {
+        let mut products = 0;
+        for (series, supply) in &self.supplies {
+            products += supply.ready.len() as u64 * shape.of_template(series.template).block_ands();
         }
+        products
     }
 
-    fn supply(&mut self, stream: u8) -> &mut Supply {
-        &mut self.supplies[usize::from(stream)]
-    }
-
-    fn streams(&self) -> Range<u8> {
-        0..self.supplies.len() as u8
-    }
-
-    fn pace(&self) -> Pace {
-        if self.evaluating { DURING_EVALUATION } else { AHEAD_OF_NEED }
-    }
-
-    pub fn ready_blocks(&self) -> u64 {
-        self.supplies.iter().map(|supply| supply.ready.len() as u64).sum()
-    }
-
-    pub fn started_blocks(&self, stream: u8) -> u32 {
-        self.supplies[usize::from(stream)].in_the_making.end
+    /// For each template of which the stream has any.
+    pub fn started_blocks(&self, stream: u8) -> Vec<(Template, u32)> {
+        let mut started = Vec::new();
+        for (series, supply) in &self.supplies {
+            if series.stream == stream && supply.in_the_making.end > 0 {
+                started.push((series.template, supply.in_the_making.end));
+            }
+        }
+        started
     }
 
     /// Returns false if it had begun before.
     pub fn begin_evaluation(&mut self, turn: Turn) -> bool {
         let first = !std::mem::replace(&mut self.evaluating, true);
-        self.streams().for_each(|stream| self.start_blocks(turn, stream));
+        for series in self.all_series() {
+            self.start_urgent_blocks(turn, series);
+        }
+        turn.signals.unstarted.notify_one();
         first
     }
 
-    pub fn want(&mut self, turn: Turn, stream: u8, blocks: u32) {
-        let supply = self.supply(stream);
-        supply.wanted = supply.wanted.max(blocks);
-        self.start_blocks(turn, stream);
+    /// Says how many blocks of each series are expected to be of use. Of the others, no more are.
+    pub fn want(&mut self, turn: Turn, wanted: &[(Series, u32)]) {
+        for supply in self.supplies.values_mut() {
+            supply.wanted = 0;
+        }
+        for &(series, blocks) in wanted {
+            self.supply(series).wanted = blocks;
+        }
+        turn.signals.unstarted.notify_one();
     }
 
-    /// Says that the stream is about to use its first so many blocks.
-    pub fn need(&mut self, turn: Turn, stream: u8, blocks: u32) {
-        let lead = self.supply(stream).lead;
-        self.want(turn, stream, blocks + lead);
+    /// Says that a stream is about to use the first so many blocks of a series.
+    pub fn need(&mut self, turn: Turn, series: Series, blocks: u32) {
+        let supply = self.supply(series);
+        supply.needed = supply.needed.max(blocks + supply.lead);
+        self.start_urgent_blocks(turn, series);
     }
 
-    pub fn note_missed(&mut self, turn: Turn, from: OperatorId, stream: u8, blocks: u32) {
-        let supply = self.supply(stream);
+    pub fn note_missed(&mut self, turn: Turn, from: OperatorId, series: Series, blocks: u32) {
+        let supply = self.supply(series);
         supply.missed[from] = supply.missed[from].max(blocks);
         supply.heard[from] = supply.heard[from].max(blocks);
-        supply.in_the_making.clone().for_each(|index| supply.ask_for_missed(turn, index));
-        self.start_blocks(turn, stream);
+        for index in supply.in_the_making.clone() {
+            supply.ask_for_missed(turn.context, index);
+        }
+        self.start_urgent_blocks(turn, series);
     }
 
-    pub fn receive(&mut self, turn: Turn, from: OperatorId, stream: u8, index: u32, part: Part) {
-        let (supply, count) = (self.supply(stream), index.saturating_add(1));
+    pub fn receive(&mut self, turn: Turn, from: OperatorId, series: Series, index: u32, part: Part) {
+        let count = index.saturating_add(1);
+        let supply = self.supplies.entry(series).or_default();
         supply.heard[from] = supply.heard[from].max(count);
-        if index < supply.in_the_making.start + BUFFERED_BLOCKS {
-            supply.blocks.entry(index).or_insert_with(|| Making::new(stream, index)).receive(
-                turn.context,
-                from,
-                part,
-            );
-            self.stir(turn, stream, index);
-        } else {
-            supply.missed[from] = supply.missed[from].max(count);
+
+        let reach = supply.in_the_making.start + 3 * DURING_EVALUATION.depth * stretch(turn.context);
+        let has_room = self.early_blocks[from] < EARLY_BLOCKS * stretch(turn.context);
+        if !supply.blocks.contains_key(&index) && index < reach && has_room {
+            supply.blocks.insert(index, Making::new(series, index));
+            supply.early.insert(index, from);
+            self.early_blocks[from] += 1;
         }
-        self.start_blocks(turn, stream);
+        match supply.blocks.get_mut(&index) {
+            Some(block) => block.receive(turn.context, from, part),
+            None => supply.missed[from] = supply.missed[from].max(count),
+        }
+        self.stir(turn, series, index);
+        self.start_urgent_blocks(turn, series);
     }
 
-    /// Starts what we want, or t + 1 peers do: one of those is honest, so cheaters cannot make us work.
-    fn start_blocks(&mut self, turn: Turn, stream: u8) {
-        let (depth, given_up, supply) = (self.pace().depth, self.hope.given_up, self.supply(stream));
-        let mut heard: Vec<_> = turn.context.peers().map(|peer| supply.heard[peer]).collect();
-        heard.sort_unstable_by(|a, b| b.cmp(a));
-        let wanted = supply.wanted.max(heard[turn.context.committee.faults()]);
-        for index in supply.in_the_making.end..wanted.min(supply.in_the_making.start + depth) {
-            let supply = self.supply(stream);
-            supply.in_the_making.end = index + 1;
-            let block = supply.blocks.entry(index).or_insert_with(|| Making::new(stream, index));
-            if given_up {
-                block.start_proving(turn.context);
-            }
-            self.stir(turn, stream, index);
+    fn start_urgent_blocks(&mut self, turn: Turn, series: Series) {
+        let depth = self.pace(turn.context).depth;
+        let urgent = self.supply(series).urgent(turn.context);
+        while self.supply(series).in_the_making.end < urgent && self.supply(series).has_room(depth) {
+            self.start_next_block(turn, series);
         }
+    }
+
+    /// Starts wanted blocks as far as the pace allows. Returns when to go on, if any could be started then.
+    fn start_wanted_blocks(&mut self, turn: Turn) -> Option<Time> {
+        let depth = self.pace(turn.context).depth;
+        loop {
+            // The series that has the least part of what it wants goes first, so that all fill together.
+            let unfilled =
+                self.supplies.iter().filter(|(_, supply)| supply.in_the_making.end < supply.wanted);
+            let part_started =
+                |supply: &Supply| (u64::from(supply.in_the_making.end) << 32) / u64::from(supply.wanted);
+            let (&series, _) = unfilled
+                .filter(|(_, supply)| supply.has_room(depth))
+                .min_by_key(|(_, supply)| part_started(supply))?;
+            if self.link_free_at > turn.context.host.now() + BURST {
+                return Some(self.link_free_at);
+            }
+            self.start_next_block(turn, series);
+        }
+    }
+
+    fn start_next_block(&mut self, turn: Turn, series: Series) {
+        let context = turn.context;
+        let bytes = context.shape.of_template(series.template).block_bytes() * context.peers().count();
+        let link_time = Duration::from_secs(bytes as u64)
+            / context.network.bytes_a_second.clamp(1, u32::MAX.into()) as u32;
+        self.link_free_at =
+            self.link_free_at.max(context.host.now()) + link_time * self.pace(context).link_parts;
+
+        let supply = self.supplies.entry(series).or_default();
+        let index = supply.in_the_making.end;
+        supply.in_the_making.end += 1;
+        if let Some(peer) = supply.early.remove(&index) {
+            self.early_blocks[peer] -= 1;
+        }
+        let block = supply.blocks.entry(index).or_insert_with(|| Making::new(series, index));
+        if self.hope.given_up {
+            block.start_proving(context);
+        }
+        self.stir(turn, series, index);
     }
 
     /// Follows up on a change to a block, if we have started it.
-    fn stir(&mut self, turn: Turn, stream: u8, index: u32) {
-        let supply = self.supply(stream);
+    fn stir(&mut self, turn: Turn, series: Series, index: u32) {
+        let supply = self.supply(series);
         if index >= supply.in_the_making.end {
             return;
         }
-        supply.ask_for_missed(turn, index);
-        if supply.blocks.get(&index).is_some_and(|block| block.awaits_stragglers(turn.context)) {
+        supply.ask_for_missed(turn.context, index);
+        let Some(block) = supply.blocks.get(&index) else { return };
+        if block.awaits_stragglers(turn.context) {
             turn.signals.stragglers.notify_one();
         }
-        let has_job = supply.blocks.get(&index).is_some_and(|block| block.next_job(turn.context).is_some());
-        if has_job && self.stirred.insert((index, stream)) {
+        let urgency = if index < supply.needed { Urgency::Needed } else { Urgency::AheadOfNeed };
+        if block.next_job(turn.context).is_some() && self.stirred.insert((urgency, index, series)) {
             turn.signals.work.notify_one();
         }
     }
 
-    fn take_job(&mut self, turn: Turn) -> Option<(u8, u32, Job)> {
-        while let Some((index, stream)) = self.stirred.pop_first() {
-            if let Some(job) =
-                self.supply(stream).blocks.get_mut(&index).and_then(|block| block.take_job(turn.context))
-            {
-                if !self.stirred.is_empty() {
-                    turn.signals.work.notify_one();
-                }
-                return Some((stream, index, job));
+    fn take_job(&mut self, turn: Turn) -> Option<(Series, u32, Job)> {
+        while let Some((_, index, series)) = self.stirred.pop_first() {
+            let Some(block) = self.supply(series).blocks.get_mut(&index) else { continue };
+            let Some(job) = block.take_job(turn.context) else { continue };
+            if !self.stirred.is_empty() {
+                turn.signals.work.notify_one();
             }
+            return Some((series, index, job));
         }
         None
     }
 
-    fn finish_job(&mut self, turn: Turn, stream: u8, index: u32, done: Done) {
-        match self
-            .supply(stream)
-            .blocks
-            .get_mut(&index)
-            .and_then(|block| block.finish_job(turn.context, done))
-        {
+    fn finish_job(&mut self, turn: Turn, series: Series, index: u32, done: Done) {
+        let Some(block) = self.supply(series).blocks.get_mut(&index) else { return };
+        match block.finish_job(turn.context, done) {
             Some(Event::AllAgreed(corrections)) => {
                 self.hope.passes += 1;
                 self.hope.given_up &= self.hope.passes < self.hope.passes_needed;
-                self.shelve(turn, stream, index, corrections);
+                self.shelve(turn, series, index, corrections);
             }
             Some(Event::AllDisagreed) => self.give_up_hope(turn),
             Some(Event::Proved(corrections)) => {
                 self.give_up_hope(turn);
-                self.shelve(turn, stream, index, corrections);
+                self.shelve(turn, series, index, corrections);
             }
             None => {}
         }
-        self.stir(turn, stream, index);
+        self.stir(turn, series, index);
     }
 
-    fn shelve(&mut self, turn: Turn, stream: u8, index: u32, corrections: Corrections) {
-        let supply = self.supply(stream);
-        supply.ready.insert(index, corrections);
-        while supply.blocks.get(&supply.in_the_making.start).is_some_and(|block| block.finished) {
-            supply.in_the_making.start += 1;
+    fn shelve(&mut self, turn: Turn, series: Series, index: u32, corrections: Corrections) {
+        let supply = self.supply(series);
+        supply.shelve(index, corrections);
+        if supply.in_the_making.end < supply.wanted {
+            turn.signals.unstarted.notify_one();
         }
-        turn.signals.finished[usize::from(stream)].notify_one();
-        self.start_blocks(turn, stream);
+        turn.signals.finished[usize::from(series.stream)].notify_one();
+        self.start_urgent_blocks(turn, series);
     }
 
     fn give_up_hope(&mut self, turn: Turn) {
@@ -252,10 +310,14 @@ impl Pool {
     }
 
     fn for_unfinished(&mut self, turn: Turn, mut change: impl FnMut(&mut Making)) {
-        for stream in self.streams() {
-            for index in self.supply(stream).in_the_making.clone() {
-                self.supply(stream).blocks.get_mut(&index).filter(|block| !block.finished).map(&mut change);
-                self.stir(turn, stream, index);
+        for series in self.all_series() {
+            for index in self.supply(series).in_the_making.clone() {
+                if let Some(block) = self.supply(series).blocks.get_mut(&index)
+                    && !block.finished
+                {
+                    change(block);
+                }
+                self.stir(turn, series, index);
             }
         }
     }
@@ -273,19 +335,10 @@ impl Pool {
                 longest = longest.max(block.patience_spent);
             }
         });
-        if longest >= self.pace().patience {
+        if longest >= self.pace(turn.context).patience {
             self.give_up_hope(turn);
         }
         longest > 0
-    }
-}
-
-impl Supply {
-    fn ask_for_missed(&mut self, turn: Turn, index: u32) {
-        if let Some(block) = self.blocks.get_mut(&index) {
-            let astray = turn.context.peers().filter(|&peer| index < self.missed[peer]);
-            astray.for_each(|peer| block.ask_once(turn.context, peer));
-        }
     }
 }
 
@@ -294,25 +347,27 @@ impl Shared {
         change(&mut self.pool.lock(), Turn { context: &self.context, signals: &self.signals })
     }
 
-    /// Waits for a block that the stream has said it needs.
-    pub(crate) async fn take_corrections(&self, stream: u8, index: u32) -> Corrections {
-        let take = |pool: &mut Pool, _: Turn| pool.supply(stream).ready.remove(&index);
+    /// Waits for a block that its stream has said it needs.
+    pub(crate) async fn take_corrections(&self, series: Series, index: u32) -> Corrections {
+        let take = |pool: &mut Pool, _: Turn| pool.supply(series).ready.remove(&index);
         if let Some(corrections) = self.with_pool(take) {
             return corrections;
         }
         self.with_pool(|pool, turn| {
-            let supply = pool.supply(stream);
+            let supply = pool.supply(series);
             if supply.lead == 0 {
-                tracing::info!(path = "joint-pool-dry", shard = %self.context.shard, stream, index);
+                tracing::info!(path = "joint-pool-dry", shard = %self.context.shard, ?series, index);
             }
-            supply.lead = (2 * supply.lead).clamp(1, DURING_EVALUATION.depth);
-            pool.need(turn, stream, index + 1);
+            // Where the pool has an estimate to follow, guessing further would only take up the link.
+            let most_lead = if index < supply.wanted { 1 } else { DURING_EVALUATION.depth };
+            supply.lead = (2 * supply.lead).clamp(1, most_lead);
+            pool.need(turn, series, index + 1);
         });
         loop {
             if let Some(corrections) = self.with_pool(take) {
                 return corrections;
             }
-            self.signals.finished[usize::from(stream)].notified().await;
+            self.signals.finished[usize::from(series.stream)].notified().await;
         }
     }
 }
@@ -320,13 +375,23 @@ impl Shared {
 /// Runs the pool's jobs, one at a time.
 pub(crate) async fn work(shared: Arc<Shared>) {
     loop {
-        let Some((stream, index, job)) = shared.with_pool(Pool::take_job) else {
+        let Some((series, index, job)) = shared.with_pool(Pool::take_job) else {
             shared.signals.work.notified().await;
             continue;
         };
-        let done = job.run(&shared.context, stream, index);
-        shared.with_pool(|pool, turn| pool.finish_job(turn, stream, index, done));
+        let done = job.run(&shared.context, series, index);
+        shared.with_pool(|pool, turn| pool.finish_job(turn, series, index, done));
         shared.context.host.yield_now().await;
+    }
+}
+
+/// Starts the blocks that are wanted ahead of need.
+pub(crate) async fn pace(shared: Arc<Shared>) {
+    loop {
+        match shared.with_pool(Pool::start_wanted_blocks) {
+            Some(time) => shared.context.host.sleep_until(time).await,
+            None => shared.signals.unstarted.notified().await,
+        }
     }
 }
 

@@ -1,19 +1,24 @@
-//! Layers of ANDs and openings, cut into vectors that each fit a frame.
+//! Layers of gates and openings, cut into vectors that each fit a frame.
 
 use crate::{
     Shared,
     audit::audit,
     exchange::{Received, WINDOW},
-    wire::Message,
+    wire::{Message, Series},
 };
 use bulkhead_primitives::{AuctionId, Digest, Party};
 use bulkhead_sharing::{
-    Carry, CarryPads, Joint, PadBook, RandomBits, Rows, Shares,
+    Carry, CarryPads, GROUP_BITS, Gates, Joint, Layer, Outcome, PadBook, RandomBits, Rows, Shares, Template,
+    Usage,
     opening::{self, Opened, Vector, VectorName},
     triples::{Block, Corrections, Span},
 };
 use bytes::Bytes;
-use std::{collections::VecDeque, sync::Arc};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::Range,
+    sync::Arc,
+};
 
 /// One of a shard's streams of batches. It computes between its awaits, so run it as a heavy task.
 pub struct Stream {
@@ -23,17 +28,64 @@ pub struct Stream {
     name: VectorName,
     /// Our vectors that are not opened yet.
     in_flight: VecDeque<(VectorName, Received)>,
-    /// The block that the next AND takes its triple from, and how many of its groups are taken.
-    block: Arc<Block>,
-    groups_taken: usize,
+    /// For each template, where its next gate takes its products from.
+    cursors: BTreeMap<Template, Cursor>,
+    /// For each template, the corrections of the block that was used last, and that block's index.
+    corrections: BTreeMap<Template, (u32, Corrections)>,
     and_gates: u64,
     exchanges: u64,
-    /// Of the block that was multiplied with last.
-    corrections: Option<(u32, Corrections)>,
+    usage: Usage,
     random: RandomBits,
     pads: Arc<PadBook>,
     carry_read: Option<Arc<CarryPads>>,
     carry_write: CarryPads,
+}
+
+/// A block, and how many of its groups of gates are taken. It only ever moves on, so no mask serves twice.
+struct Cursor {
+    block: Arc<Block>,
+    taken: usize,
+}
+
+/// A part of a layer that lies in one vector.
+enum Piece {
+    /// Some of the layer's gates at this place, which one block serves.
+    Gates { place: usize, block: Arc<Block>, span: Span },
+    /// Some groups of the bits that the layer reveals.
+    Reveal(Range<usize>),
+}
+
+impl Piece {
+    fn opened_groups(&self) -> usize {
+        match self {
+            Self::Gates { block, span, .. } => span.groups.len() * block.name().template.inputs(),
+            Self::Reveal(groups) => groups.len(),
+        }
+    }
+
+    fn append_shares(&self, layer: &Layer, vector: &mut Vec<u8>) {
+        match self {
+            Self::Gates { place, block, span } => block.mask(span, &layer.gates[*place].inputs, vector),
+            Self::Reveal(groups) => opening::pack(&layer.reveal, groups.clone(), vector),
+        }
+    }
+}
+
+/// Puts pieces into vectors, in order. A frame costs much the same whatever its size, so each is filled.
+fn fill_vectors(pieces: Vec<Piece>, most_groups: usize) -> Vec<Vec<Piece>> {
+    let mut vectors: Vec<Vec<Piece>> = Vec::new();
+    let mut groups = 0;
+    for piece in pieces {
+        groups += piece.opened_groups();
+        match vectors.last_mut() {
+            Some(vector) if groups <= most_groups => vector.push(piece),
+            _ => {
+                groups = piece.opened_groups();
+                vectors.push(vec![piece]);
+            }
+        }
+    }
+    vectors
 }
 
 impl Stream {
@@ -49,11 +101,11 @@ impl Stream {
             number,
             name: VectorName { shard, epoch: seeds.epoch(), inputs, stream: number, index: 0 },
             in_flight: VecDeque::new(),
-            block: Arc::new(shared.context.block(number, 0)),
-            groups_taken: 0,
+            cursors: BTreeMap::new(),
+            corrections: BTreeMap::new(),
             and_gates: 0,
             exchanges: 0,
-            corrections: None,
+            usage: Usage::default(),
             random: seeds.random_bits(shard, number),
             pads,
             carry_read,
@@ -62,7 +114,7 @@ impl Stream {
         }
     }
 
-    /// How many ANDs it has done, counting every lane of every word.
+    /// How many prepared products it has used, counting every lane of every word. An AND uses one.
     pub fn and_gates(&self) -> u64 {
         self.and_gates
     }
@@ -72,33 +124,74 @@ impl Stream {
         self.exchanges
     }
 
-    /// Gives each of so many groups the next triples, in spans that each lie in one block.
-    fn take_triples(&mut self, groups: usize) -> Vec<(Arc<Block>, Span)> {
-        let (context, mut spans, mut start) = (&self.shared.context, Vec::new(), 0);
-        while start < groups {
-            if self.groups_taken == context.shape.block_groups() {
-                self.block = Arc::new(context.block(self.number, self.block.name().index + 1));
-                self.groups_taken = 0;
-            }
-            let length = (groups - start).min(context.shape.block_groups() - self.groups_taken);
-            spans.push((
-                self.block.clone(),
-                Span { groups: start..start + length, first_triples: self.groups_taken },
-            ));
-            (start, self.groups_taken) = (start + length, self.groups_taken + length);
-        }
-        if spans.iter().any(|(_, span)| span.first_triples == 0) {
-            self.shared.with_pool(|pool, turn| pool.need(turn, self.number, self.block.name().index + 1));
-        }
-        spans
+    pub fn usage(&self) -> &Usage {
+        &self.usage
     }
 
-    async fn corrections(&mut self, block: u32) -> &Corrections {
-        let corrections = match self.corrections.take() {
-            Some((index, corrections)) if index == block => corrections,
-            _ => self.shared.take_corrections(self.number, block).await,
-        };
-        &self.corrections.insert((block, corrections)).1
+    /// Gives these gates the next products of their template, in pieces that each lie in one block.
+    fn take_products(&mut self, place: usize, gates: &Gates, pieces: &mut Vec<Piece>) {
+        let context = &self.shared.context;
+        let series = Series { stream: self.number, template: gates.template };
+        let block_at = |index| Cursor { block: Arc::new(context.block(series, index)), taken: 0 };
+        let mut new_blocks_end = None;
+        let mut start = 0;
+        while start < gates.groups() {
+            let cursor = self.cursors.entry(gates.template).or_insert_with(|| block_at(0));
+            let room = cursor.block.name().gate_groups();
+            if cursor.taken == room {
+                *cursor = block_at(cursor.block.name().index + 1);
+            }
+            if cursor.taken == 0 {
+                new_blocks_end = Some(cursor.block.name().index + 1);
+            }
+            let length = (gates.groups() - start).min(room - cursor.taken);
+            let span = Span { groups: start..start + length, first_in_block: cursor.taken };
+            pieces.push(Piece::Gates { place, block: cursor.block.clone(), span });
+            cursor.taken += length;
+            start += length;
+        }
+        if let Some(blocks) = new_blocks_end {
+            self.shared.with_pool(|pool, turn| pool.need(turn, series, blocks));
+        }
+    }
+
+    async fn corrections(&mut self, block: &Block) -> &Corrections {
+        let name = block.name();
+        if self.corrections.get(&name.template).is_none_or(|(index, _)| *index != name.index) {
+            let series = Series { stream: self.number, template: name.template };
+            let corrections = self.shared.take_corrections(series, name.index).await;
+            self.corrections.insert(name.template, (name.index, corrections));
+        }
+        &self.corrections[&name.template].1
+    }
+
+    /// Takes what one vector opened into the layer's outcome.
+    async fn finish_pieces(
+        &mut self,
+        pieces: &[Piece],
+        opened: &Opened,
+        layer: &Layer,
+        outcome: &mut Outcome,
+    ) {
+        let mut first = 0;
+        for piece in pieces {
+            let groups = first..first + piece.opened_groups();
+            first = groups.end;
+            match piece {
+                Piece::Gates { place, block, span } => {
+                    let corrections = self.corrections(block).await;
+                    let inputs = &layer.gates[*place].inputs;
+                    block.evaluate(
+                        span,
+                        (opened, groups.start),
+                        corrections,
+                        inputs,
+                        &mut outcome.outputs[*place],
+                    );
+                }
+                Piece::Reveal(_) => outcome.revealed.extend(opened.words_of(groups)),
+            }
+        }
     }
 
     fn send(&mut self, fill: impl FnOnce(&mut Vec<u8>)) {
@@ -108,8 +201,6 @@ impl Stream {
         let frame = context.broadcast(&Message::Vector { name, signature, shares: Bytes::from(shares) });
         let own = Received { sender: context.me, signature, shares: frame.slice(frame.len() - length..) };
         self.shared.channel(self.number).exchange.lock().note_sent(frame);
-        // The vectors of one layer overlap, so only its first finds none in flight.
-        self.exchanges += u64::from(self.in_flight.is_empty());
         self.in_flight.push_back((name, own));
         self.name.index += 1;
     }
@@ -140,31 +231,40 @@ impl Stream {
 }
 
 impl Joint for Stream {
-    async fn and(&mut self, mut x: Shares, y: &Shares) -> Shares {
-        assert_eq!(x.words(), y.words(), "the two sides of a layer have the same length");
-        self.and_gates += 64 * x.words() as u64;
-        let spans = self.take_triples(x.groups());
-        let mut unsent = spans.iter();
-        for (block, span) in &spans {
-            for (block, span) in unsent.by_ref().take(WINDOW - self.in_flight.len()) {
-                self.send(|vector| block.mask(span, &x, y, vector));
+    async fn exchange(&mut self, layer: Layer) -> Outcome {
+        let most_groups = self.shared.context.shape.vector_groups();
+        let mut outcome = Outcome { outputs: Vec::new(), revealed: Vec::new() };
+        let mut pieces = Vec::new();
+        self.exchanges += 1;
+        self.usage.add_layer(&layer);
+        for (place, gates) in layer.gates.iter().enumerate() {
+            assert!(gates.inputs.iter().all(|input| input.words() == gates.words()));
+            self.and_gates += (64 * gates.words() * gates.template.products()) as u64;
+            self.take_products(place, gates, &mut pieces);
+            outcome
+                .outputs
+                .push((0..gates.template.outputs()).map(|_| Shares::zero(gates.words())).collect());
+        }
+        for start in (0..layer.reveal.groups()).step_by(most_groups) {
+            pieces.push(Piece::Reveal(start..layer.reveal.groups().min(start + most_groups)));
+        }
+
+        let vectors = fill_vectors(pieces, most_groups);
+        let mut unsent = vectors.iter();
+        for pieces in &vectors {
+            for pieces in unsent.by_ref().take(WINDOW - self.in_flight.len()) {
+                self.send(|vector| {
+                    vector.reserve(pieces.iter().map(Piece::opened_groups).sum::<usize>() * GROUP_BITS / 8);
+                    for piece in pieces {
+                        piece.append_shares(&layer, vector);
+                    }
+                });
             }
             let opened = self.receive().await;
-            block.multiply(span, &opened, self.corrections(block.name().index).await, &mut x, y);
+            self.finish_pieces(pieces, &opened, &layer, &mut outcome).await;
         }
-        x
-    }
-
-    async fn open(&mut self, x: &Shares) -> Vec<u64> {
-        let step = 2 * self.shared.context.shape.block_groups();
-        let (mut unsent, mut words) = ((0..x.groups()).step_by(step), Vec::with_capacity(x.words()));
-        while words.len() < x.words() {
-            for start in unsent.by_ref().take(WINDOW - self.in_flight.len()) {
-                self.send(|vector| opening::pack(x, start..x.groups().min(start + step), vector));
-            }
-            words.extend(self.receive().await.words().take(x.words() - words.len()));
-        }
-        words
+        outcome.revealed.truncate(layer.reveal.words());
+        outcome
     }
 
     fn random(&mut self, words: usize) -> Shares {

@@ -7,7 +7,7 @@ use bulkhead_primitives::{
     codec::{self, Malformed},
 };
 use bulkhead_sharing::{
-    Shape,
+    Shape, Template,
     opening::VectorName,
     proof::{Answer, Claim},
 };
@@ -18,6 +18,13 @@ use std::sync::Arc;
 /// No honest frame is longer, without its prefix.
 pub const MAX_FRAME_BYTES: usize = 2 * Shape::LARGEST.block_bytes() + 1024;
 
+/// Names a series of blocks: those that one stream takes for the gates of one template.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Series {
+    pub stream: u8,
+    pub template: Template,
+}
+
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
     /// "I have just started, or my link to you has. Expect no answer to what you asked before."
@@ -25,12 +32,12 @@ pub enum Message {
     /// "I have started so many blocks and sent so many vectors; if you lack any, ask."
     Progress {
         stream: u8,
-        blocks: u32,
+        blocks: Vec<(Template, u32)>,
         vectors: u32,
     },
-    /// About one block of triples.
+    /// About one block of prepared products.
     Block {
-        stream: u8,
+        series: Series,
         index: u32,
         part: Part,
     },
@@ -125,12 +132,15 @@ impl Message {
     pub(crate) fn fits(&self, from: OperatorId, shard: Shard, shape: Shape) -> bool {
         match self {
             Self::Hello => true,
-            Self::Progress { stream, .. } | Self::WantVectors { stream, .. } => *stream < shape.streams(),
-            Self::Block { stream, part, .. } => *stream < shape.streams() && part.fits(from, shape),
+            Self::Progress { stream, blocks, .. } => {
+                *stream < shape.streams() && blocks.len() <= Template::all().count()
+            }
+            Self::WantVectors { stream, .. } => *stream < shape.streams(),
+            Self::Block { series, part, .. } => {
+                series.stream < shape.streams() && part.fits(from, shape.of_template(series.template))
+            }
             Self::Vector { name, shares, .. } => {
-                name.shard == shard
-                    && name.stream < shape.streams()
-                    && shares.len() <= 2 * shape.block_bytes()
+                name.shard == shard && name.stream < shape.streams() && shares.len() <= shape.vector_bytes()
             }
         }
     }

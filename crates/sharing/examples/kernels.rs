@@ -2,7 +2,7 @@
 
 use bulkhead_primitives::{Committee, Digest, Party, Roster, SecretKey, Signed, Window};
 use bulkhead_sharing::{
-    BlockName, Cpu, GROUP_WORDS, Rows, Seeds, Shape,
+    BlockName, Cpu, GROUP_WORDS, Rows, Seeds, Shape, Shares, Template,
     opening::{self},
     triples::{Block, Corrections, Span},
 };
@@ -23,11 +23,11 @@ fn time<T>(what: &str, items: u64, mut work: impl FnMut() -> T) {
     println!("  {what:<38}{:>9.3} ns", best * 1e9 / items as f64);
 }
 
-fn triples(seeds: &[Arc<Seeds>], shape: Shape) -> Option<()> {
+fn triples(seeds: &[Arc<Seeds>], shape: Shape, template: Template) -> Option<()> {
     let (committee, ands) = (Committee::Seven, shape.block_ands());
     let keys: Vec<_> = (0..7).map(|seed| SecretKey::from_seed(&[seed; 32])).collect();
     let roster = Roster::new(Digest::ZERO, keys.iter().map(|key| key.public().clone()).collect())?;
-    let name = BlockName { shard: Window::first(0).shard(0), epoch: 0, shape, stream: 0, index: 0 };
+    let name = BlockName::new(Window::first(0).shard(0), 0, shape, 0, template, 0);
     let blocks: Vec<_> = seeds.iter().map(|seeds| Block::new(seeds, name)).collect();
     let (products, claims): (Vec<_>, Vec<_>) = blocks.iter().map(Block::prove).unzip();
     let products: Vec<_> = committee.operators().zip(products.iter().map(Vec::as_slice)).collect();
@@ -47,19 +47,26 @@ fn triples(seeds: &[Arc<Seeds>], shape: Shape) -> Option<()> {
         });
     }
 
-    let span = Span { groups: 0..shape.block_groups(), first_triples: 0 };
-    let input =
-        |at: usize, stream| seeds[at].random_bits(name.shard, stream).draw(span.groups.len() * GROUP_WORDS);
+    let span = Span { groups: 0..name.gate_groups(), first_in_block: 0 };
+    let words = span.groups.len() * GROUP_WORDS;
+    let inputs = |at: usize| -> Vec<_> {
+        (0..template.inputs() as u8)
+            .map(|input| seeds[at].random_bits(name.shard, input).draw(words))
+            .collect()
+    };
     let mut vectors = vec![Vec::new(); 5];
-    (0..5).for_each(|at| blocks[at].mask(&span, &input(at, 0), &input(at, 1), &mut vectors[at]));
+    (0..5).for_each(|at| blocks[at].mask(&span, &inputs(at), &mut vectors[at]));
     let vectors: Vec<_> = committee.operators().zip(vectors.iter().map(Vec::as_slice)).collect();
     let (opened, corrections) =
         (opening::open(committee, &vectors)?, Corrections::from_all(committee, &products)?);
-    let (mut x, y) = (input(0, 0), input(0, 1));
-    time("AND: masking", ands, || blocks[0].mask(&span, &x, &y, &mut Vec::new()));
-    time("AND: hashing", ands, || Digest::of_bytes(vectors[0].1));
-    time("AND: opening", ands, || opening::open(committee, &vectors));
-    time("AND: multiplying", ands, || blocks[0].multiply(&span, &opened, &corrections, &mut x, &y));
+    let inputs = inputs(0);
+    let mut outputs = vec![Shares::zero(words); template.outputs()];
+    time("gate: masking", ands, || blocks[0].mask(&span, &inputs, &mut Vec::new()));
+    time("gate: hashing", ands, || Digest::of_bytes(vectors[0].1));
+    time("gate: opening", ands, || opening::open(committee, &vectors));
+    time("gate: multiplying", ands, || {
+        blocks[0].evaluate(&span, (&opened, 0), &corrections, &inputs, &mut outputs)
+    });
     Some(())
 }
 
@@ -81,8 +88,10 @@ fn main() {
     let seeds: Vec<_> =
         Seeds::dealt(Digest::ZERO, Committee::Seven, 0, 0).into_iter().map(Arc::new).collect();
     for cpu in Cpu::available().into_iter().rev() {
-        println!("{cpu}, blocks of {} triples", shape.block_ands());
-        cpu.run(|| triples(&seeds, shape)).expect("honest operators agree");
+        for template in [Template::AND, Template::join(4)] {
+            println!("{cpu}, {template:?}, for each of a block's {} products", shape.block_ands());
+            cpu.run(|| triples(&seeds, shape, template)).expect("honest operators agree");
+        }
         cpu.run(|| sheets(&seeds[0]));
     }
 }

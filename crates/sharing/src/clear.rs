@@ -1,4 +1,4 @@
-use crate::{Carry, Joint, Rows, Shares};
+use crate::{Carry, Gates, Joint, Layer, Outcome, Rows, Shares, Template, Usage};
 use bulkhead_primitives::{AuctionId, Party, codec};
 use serde::Serialize;
 
@@ -7,9 +7,11 @@ use serde::Serialize;
 pub struct InTheClear {
     /// How many windows came before this one. Pads and random bits follow from it.
     pub window: u64,
-    /// ANDs so far, in whole words of 64.
+    /// Prepared products so far, counting whole words of 64 gates. An AND takes one.
     pub ands: u64,
+    /// The gates' masked inputs, and the bits that were revealed.
     pub opened_bits: u64,
+    pub usage: Usage,
     /// Calls so far that would have waited for the network.
     pub exchanges: u64,
     draws: u64,
@@ -32,18 +34,33 @@ fn fill(label: &impl Serialize, bytes: &mut [u8]) {
     blake3::Hasher::new().update(&codec::encode(label)).finalize_xof().fill(bytes);
 }
 
-impl Joint for InTheClear {
-    async fn and(&mut self, x: Shares, y: &Shares) -> Shares {
-        assert_eq!(x.words(), y.words(), "the two sides of a layer have the same length");
-        self.ands += 64 * x.words() as u64;
-        self.exchanges += 1;
-        Shares::public(x.planes[0].iter().zip(&y.planes[0]).map(|(x, y)| x & y).collect())
+fn evaluate(gates: &Gates) -> Vec<Shares> {
+    let mut outputs = vec![Shares::zero(gates.words()); gates.template.outputs()];
+    let mut inputs = [0; Template::MAX_INPUTS];
+    for word in 0..gates.words() {
+        for (input, shares) in inputs.iter_mut().zip(&gates.inputs) {
+            *input = shares.planes[0][word];
+        }
+        for (output, bits) in outputs.iter_mut().zip(gates.template.evaluate(&inputs)) {
+            output.planes[0][word] = bits;
+        }
     }
+    outputs
+}
 
-    async fn open(&mut self, x: &Shares) -> Vec<u64> {
-        self.opened_bits += 64 * x.words() as u64;
+impl Joint for InTheClear {
+    async fn exchange(&mut self, layer: Layer) -> Outcome {
         self.exchanges += 1;
-        x.planes[0].clone()
+        self.usage.add_layer(&layer);
+        self.opened_bits += 64 * layer.reveal.words() as u64;
+        for gates in &layer.gates {
+            assert_eq!(gates.inputs.len(), gates.template.inputs());
+            assert!(gates.inputs.iter().all(|input| input.words() == gates.words()));
+            self.ands += (64 * gates.words() * gates.template.products()) as u64;
+            self.opened_bits += (64 * gates.words() * gates.template.inputs()) as u64;
+        }
+        let [revealed, ..] = layer.reveal.planes;
+        Outcome { outputs: layer.gates.iter().map(evaluate).collect(), revealed }
     }
 
     fn random(&mut self, words: usize) -> Shares {

@@ -26,11 +26,9 @@ impl Coalition {
         streams.add_to(PadLabel::Output { window, auction }.start(), [bytes]);
     }
 
-    /// Takes the masks off a block's ANDs: off all their left sides, and off all their right sides.
-    pub fn strip_ands(&self, block: BlockName, [left, right]: [&mut [u8]; 2]) {
-        let streams = self.streams(&Label::Triples { block });
-        streams.add_to(Part::A.start(), [left]);
-        streams.add_to(Part::B.start(), [right]);
+    /// Takes the masks off the opened inputs of a block's gates, which lie as they did in the vectors.
+    pub fn strip_inputs(&self, block: BlockName, opened: &mut [u8]) {
+        self.streams(&Label::Triples { block }).add_to(Part::InputMask.start(), [opened]);
     }
 
     fn streams(&self, label: &Label) -> Streams {

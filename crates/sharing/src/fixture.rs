@@ -1,7 +1,7 @@
 //! A whole committee in one place, for tests.
 
 use crate::{
-    BlockName, Seeds, Shape, Shares,
+    BlockName, Seeds, Shape, Shares, Template,
     opening::{self, VectorName},
     proof::{Answer, Claim},
     triples::Block,
@@ -13,9 +13,17 @@ use std::sync::Arc;
 
 pub const COMMITTEES: [Committee; 2] = [Committee::Four, Committee::Seven];
 pub const SHARD: Shard = Shard { window: Window { deployment: 0, round: 0, stage: 0 }, index: 0 };
-pub const BLOCK: BlockName = BlockName { shard: SHARD, epoch: 0, shape: Shape::SMALL, stream: 0, index: 0 };
 pub const VECTOR: VectorName =
     VectorName { shard: SHARD, epoch: 0, inputs: Digest::ZERO, stream: 0, index: 0 };
+
+/// The first block of a template.
+pub fn block_of(template: Template) -> BlockName {
+    BlockName::new(SHARD, 0, Shape::SMALL, 0, template, 0)
+}
+
+pub fn triples() -> BlockName {
+    block_of(Template::AND)
+}
 
 pub struct Everyone {
     pub committee: Committee,

@@ -1,4 +1,4 @@
-use crate::{Rows, Shares};
+use crate::{Rows, Shares, Template};
 use bulkhead_primitives::{AuctionId, Party};
 
 /// Which window's carry pads are meant.
@@ -10,17 +10,60 @@ pub enum Carry {
     Write,
 }
 
+/// Many gates of one template, a lane for each.
+#[derive(Clone)]
+pub struct Gates {
+    pub template: Template,
+    /// As many as the template takes, all of one length.
+    pub inputs: Vec<Shares>,
+}
+
+impl Gates {
+    pub fn words(&self) -> usize {
+        self.inputs[0].words()
+    }
+
+    pub fn groups(&self) -> usize {
+        self.inputs[0].groups()
+    }
+}
+
+/// All that is done in one exchange.
+#[derive(Clone, Default)]
+pub struct Layer {
+    pub gates: Vec<Gates>,
+    /// Bits to reveal to every operator. Unused lanes are revealed too: clear them.
+    pub reveal: Shares,
+}
+
+/// What came of a [`Layer`].
+pub struct Outcome {
+    /// For each of its [`Gates`], the template's outputs.
+    pub outputs: Vec<Vec<Shares>>,
+    pub revealed: Vec<u64>,
+}
+
 /// All that a computation needs of the other operators. There is one value for each stream of batches.
 ///
-/// Every operator must make the same calls of `and`, `open` and `random`, with the same lengths and in the
+/// Every operator must make the same calls of `exchange` and `random`, with the same lengths and in the
 /// same order, because a call's place in the stream picks its masks. Nothing here fails: a call waits until
 /// enough operators have answered. Drop a call's future only together with the whole value.
 pub trait Joint: Send {
-    /// One whole layer of ANDs, in one exchange. The lengths are equal, and the product reuses `x`'s memory.
-    fn and(&mut self, x: Shares, y: &Shares) -> impl Future<Output = Shares> + Send;
+    /// Evaluates a whole layer, for half a round trip.
+    fn exchange(&mut self, layer: Layer) -> impl Future<Output = Outcome> + Send;
 
-    /// Reveals these bits to every operator, in one exchange. Unused lanes are revealed too: clear them.
-    fn open(&mut self, x: &Shares) -> impl Future<Output = Vec<u64>> + Send;
+    /// An exchange that only reveals these bits.
+    fn open(&mut self, x: &Shares) -> impl Future<Output = Vec<u64>> + Send {
+        let outcome = self.exchange(Layer { gates: Vec::new(), reveal: x.clone() });
+        async { outcome.await.revealed }
+    }
+
+    /// An exchange of ANDs alone. The lengths are equal.
+    fn and(&mut self, x: Shares, y: &Shares) -> impl Future<Output = Shares> + Send {
+        let gates = Gates { template: Template::AND, inputs: vec![x, y.clone()] };
+        let outcome = self.exchange(Layer { gates: vec![gates], reveal: Shares::default() });
+        async { outcome.await.outputs.remove(0).remove(0) }
+    }
 
     /// Fresh random bits that nobody knows.
     fn random(&mut self, words: usize) -> Shares;

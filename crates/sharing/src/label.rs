@@ -36,19 +36,16 @@ impl PadLabel<'_> {
 /// Names one stream under a block's keys.
 #[derive(Clone, Copy)]
 pub(crate) enum Part {
-    /// The factors of the triples.
-    A,
-    B,
-    /// What hides their product.
-    R,
+    /// The atoms that hide the gates' inputs.
+    InputMask,
+    /// The atoms that hide the prepared products.
+    ProductMask,
     /// The coefficients of the sharing of zero.
     U,
     V,
 }
 
 impl Part {
-    pub const ALL: [Self; 5] = [Self::A, Self::B, Self::R, Self::U, Self::V];
-
     #[inline(always)]
     pub fn start(self) -> u128 {
         (self as u128) << 64

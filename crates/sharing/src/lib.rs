@@ -8,7 +8,8 @@
 //! | `seeds` | shares of pseudorandom bits, with no message |
 //! | `pads` | ciphertexts that turn into shares, and back |
 //! | [`envelope`] | a party's pad keys, encrypted so that only it can read them |
-//! | [`triples`] | what an AND consumes, and the AND itself |
+//! | [`Template`] | the kinds of gate: an AND, and wider ones that also take one exchange |
+//! | [`triples`] | the prepared products that a gate consumes, and the gate itself |
 //! | [`proof`] | how an operator shows that its part of a block of triples is right |
 //! | [`opening`] | revealing bits although some senders lie |
 //! | `evidence` | signed lies that anyone can check |
@@ -42,17 +43,21 @@ pub mod proof;
 mod seeds;
 mod shape;
 mod shares;
+mod template;
 #[cfg(test)]
 mod tests;
 pub mod triples;
+mod usage;
 
 pub use clear::InTheClear;
 pub use coalition::Coalition;
 pub use evidence::Evidence;
-pub use joint::{Carry, Joint};
+pub use joint::{Carry, Gates, Joint, Layer, Outcome};
 pub use kernel::Cpu;
 pub use large::Large;
 pub use pads::{CarryPads, HeldPadKeys, PadBook, PadKeys, PadShares};
 pub use seeds::{Holders, RandomBits, Seed, Seeds, WrongSeeds};
 pub use shape::{BlockName, GROUP_BITS, GROUP_WORDS, Shape};
 pub use shares::{Rows, Shares};
+pub use template::Template;
+pub use usage::Usage;

@@ -64,7 +64,12 @@ impl Opened {
 
     /// The bits, in whole groups.
     pub fn words(&self) -> impl Iterator<Item = u64> {
-        self.slabs.iter().flat_map(|&slab| bytemuck::cast::<_, [u64; GROUP_WORDS]>(slab))
+        self.words_of(0..self.slabs.len())
+    }
+
+    /// The bits of some groups.
+    pub fn words_of(&self, groups: Range<usize>) -> impl Iterator<Item = u64> {
+        self.slabs[groups].iter().flat_map(|&slab| bytemuck::cast::<_, [u64; GROUP_WORDS]>(slab))
     }
 }
 

@@ -24,6 +24,7 @@ impl Draw {
 }
 
 /// A constant of GF(8) for each key, kept as the keys that add to each plane.
+#[derive(Clone)]
 pub(crate) struct Weights([Vec<usize>; 3]);
 
 impl Weights {

@@ -1,4 +1,5 @@
-use bulkhead_primitives::{Epoch, Shard};
+use crate::Template;
+use bulkhead_primitives::{Digest, Epoch, Shard};
 use serde::{Deserialize, Serialize};
 
 /// Bits are opened and multiplied in groups: three lines of 512, which travel as 512 elements of GF(8).
@@ -62,17 +63,65 @@ impl Shape {
         self.block_groups() * GROUP_BYTES
     }
 
+    /// The shape of a template's blocks. They are larger than an AND's only if no gate would fit in one otherwise.
+    pub fn of_template(self, template: Template) -> Self {
+        let needed = template.products().next_power_of_two().ilog2() as u8;
+        Self { block_doublings: self.block_doublings.max(needed), ..self }
+    }
+
+    /// How many groups of gates one of a template's blocks serves.
+    pub fn gate_groups(self, template: Template) -> usize {
+        self.of_template(template).block_groups() / template.products()
+    }
+
+    /// The most groups that one vector opens. The gates of a whole block always fit.
+    pub fn vector_groups(self) -> usize {
+        (2 * self.block_groups()).max(2 * Template::MAX_INPUTS)
+    }
+
+    pub fn vector_bytes(self) -> usize {
+        self.vector_groups() * GROUP_BYTES
+    }
+
     pub(crate) fn block_doublings(self) -> usize {
         self.block_doublings.into()
     }
 }
 
-/// One block of triples. Each stream takes its own blocks in order, from 0.
+/// One block of prepared products. Each stream takes its own blocks of each template in order, from 0.
+///
+/// Every mask of the block is derived from this whole name, and every claim about it signs the whole name.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BlockName {
     pub shard: Shard,
     pub epoch: Epoch,
+    /// As [`Shape::of_template`] gives it.
     pub shape: Shape,
     pub stream: u8,
+    pub template: Template,
+    /// The hash of the template's wiring.
+    pub wiring: Digest,
     pub index: u32,
+}
+
+impl BlockName {
+    pub fn new(shard: Shard, epoch: Epoch, shape: Shape, stream: u8, template: Template, index: u32) -> Self {
+        let wiring = template.wiring().digest;
+        Self { shard, epoch, shape: shape.of_template(template), stream, template, wiring, index }
+    }
+
+    /// Of products.
+    pub fn groups(&self) -> usize {
+        self.shape.block_groups()
+    }
+
+    /// The length of one operator's products.
+    pub fn bytes(&self) -> usize {
+        self.shape.block_bytes()
+    }
+
+    /// How many groups of gates it serves.
+    pub fn gate_groups(&self) -> usize {
+        self.shape.gate_groups(self.template)
+    }
 }

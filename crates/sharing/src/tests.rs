@@ -1,7 +1,7 @@
 //! The algebra from end to end, and the attacks on openings and pads.
 
 use crate::{
-    BlockName, Cpu, Evidence, GROUP_WORDS, Holders, PadKeys, Rows, Seeds, Shape, Shares,
+    BlockName, Cpu, Evidence, GROUP_WORDS, Holders, PadKeys, Rows, Seeds, Shape, Shares, Template,
     field::{Small, subsets},
     fixture::*,
     lines::Slab,
@@ -120,21 +120,15 @@ fn no_two_uses_share_a_mask() {
             Seeds::new(Digest([genesis; 32]), Committee::Seven, OperatorId(0), epoch, same).unwrap().into();
         for (window, index) in windows.into_iter().flat_map(|window| [(window, 0), (window, 1)]) {
             let shapes = [0, 1].map(|doublings| Shape::new(2, doublings).unwrap());
-            for (shape, stream, block) in [(0, 0, 0), (1, 0, 0), (0, 1, 0), (0, 0, 1)] {
-                let name = BlockName {
-                    shard: window.shard(index),
-                    epoch,
-                    shape: shapes[shape],
-                    stream,
-                    index: block,
-                };
-                let (zero, mut masks) = (Shares::zero(GROUP_WORDS), Vec::new());
-                crate::triples::Block::new(&seeds, name).mask(
-                    &Span { groups: 0..1, first_triples: 0 },
-                    &zero,
-                    &zero,
-                    &mut masks,
-                );
+            let (and, join) = (Template::AND, Template::join(2));
+            for (shape, stream, template, block) in
+                [(1, 0, and, 0), (0, 0, and, 0), (1, 1, and, 0), (1, 0, and, 1), (1, 0, join, 0)]
+            {
+                let name = BlockName::new(window.shard(index), epoch, shapes[shape], stream, template, block);
+                let zeros = vec![Shares::zero(name.gate_groups() * GROUP_WORDS); template.inputs()];
+                let span = Span { groups: 0..name.gate_groups(), first_in_block: 0 };
+                let mut masks = Vec::new();
+                crate::triples::Block::new(&seeds, name).mask(&span, &zeros, &mut masks);
                 note(&masks);
             }
             for stream in 0..2 {
@@ -158,24 +152,47 @@ fn no_two_uses_share_a_mask() {
 }
 
 #[test]
-fn triples_multiply() {
-    for everyone in COMMITTEES.map(Everyone::new) {
-        let (blocks, committee) = (everyone.blocks(BLOCK), everyone.committee);
+fn every_template_computes_its_polynomials_on_shares() {
+    for (everyone, template) in
+        COMMITTEES.map(Everyone::new).iter().flat_map(|it| Template::all().map(move |t| (it, t)))
+    {
+        let committee = everyone.committee;
+        let name = BlockName::new(SHARD, 0, Shape::new(1, 9).unwrap(), 0, template, 0);
+        let blocks = everyone.blocks(name);
         let products: Vec<_> = blocks.iter().map(|block| block.products()).collect();
         let from_all = Corrections::from_all(committee, &numbered(&products)).unwrap();
         let from_proved =
             Corrections::from_proved(committee, &numbered(&products)[committee.faults()..]).unwrap();
 
-        let (mut x, y) = (everyone.random(0, 61), everyone.random(1, 61));
-        let expected: Vec<_> =
-            everyone.reveal(&x).iter().zip(everyone.reveal(&y)).map(|(x, y)| x & y).collect();
-        let (span, mut vectors) = (Span { groups: 0..3, first_triples: 5 }, vec![Vec::new(); blocks.len()]);
-        (0..blocks.len()).for_each(|at| blocks[at].mask(&span, &x[at], &y[at], &mut vectors[at]));
-        let opened = opening::open(committee, &numbered(&vectors)).unwrap();
+        let words = GROUP_WORDS + 13;
+        let inputs: Vec<_> =
+            (0..template.inputs() as u8).map(|input| everyone.random(input, words)).collect();
+        let inputs_of = |at: usize| inputs.iter().map(|shares| shares[at].clone()).collect::<Vec<_>>();
+        let span = Span { groups: 0..2, first_in_block: name.gate_groups() - 2 };
+        let mut vectors = vec![Vec::new(); blocks.len()];
         for (at, block) in blocks.iter().enumerate() {
-            block.multiply(&span, &opened, [&from_all, &from_proved][at % 2], &mut x[at], &y[at]);
+            block.mask(&span, &inputs_of(at), &mut vectors[at]);
         }
-        assert_eq!(everyone.reveal(&x), expected);
+        let opened = opening::open(committee, &numbered(&vectors)).unwrap();
+        let mut outputs = vec![vec![Shares::zero(words); template.outputs()]; blocks.len()];
+        for (at, block) in blocks.iter().enumerate() {
+            block.evaluate(
+                &span,
+                (&opened, 0),
+                [&from_all, &from_proved][at % 2],
+                &inputs_of(at),
+                &mut outputs[at],
+            );
+        }
+
+        let plain_inputs: Vec<_> = inputs.iter().map(|shares| everyone.reveal(shares)).collect();
+        for output in 0..template.outputs() {
+            let got = everyone.reveal(&outputs.iter().map(|own| own[output].clone()).collect::<Vec<_>>());
+            for word in 0..words {
+                let arguments: Vec<_> = plain_inputs.iter().map(|input| input[word]).collect();
+                assert_eq!(Some(got[word]), template.evaluate(&arguments).nth(output), "{template:?}");
+            }
+        }
     }
 }
 
@@ -183,7 +200,7 @@ fn triples_multiply() {
 fn every_kind_of_processor_sends_the_same_bytes() {
     let transcript = || {
         let everyone = Everyone::new(Committee::Seven);
-        let (products, claim) = everyone.blocks(BLOCK)[3].prove();
+        let (products, claim) = everyone.blocks(triples())[3].prove();
         let claim = everyone.sign(3, claim);
         codec::encode(&(
             everyone.answers(&claim, &products),
@@ -201,7 +218,7 @@ fn every_kind_of_processor_sends_the_same_bytes() {
 #[test]
 fn two_liars_can_fake_six_products_but_not_seven() {
     let everyone = Everyone::new(Committee::Seven);
-    let mut products: Vec<_> = everyone.blocks(BLOCK).iter().map(|block| block.products()).collect();
+    let mut products: Vec<_> = everyone.blocks(triples()).iter().map(|block| block.products()).collect();
     collude(&mut products, &[0, 1], &[2, 3, 4, 5]);
     let six = &numbered(&products)[..6];
     assert!(opening::interpolate(Committee::Seven, 4, 6, six).is_some());

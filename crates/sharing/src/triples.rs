@@ -1,7 +1,8 @@
-//! Triples, and the ANDs that consume them.
+//! Prepared products (Beaver triples, and their extension to [wide gates](crate::Template)), and the gates that
+//! consume them.
 //!
-//! For each triple the seeds give every operator shares of three bits a, b and r, and a sharing z of zero
-//! whose degree is 2t. Operator i sends everyone its *products*, mᵢ = aᵢ bᵢ + rᵢ + zᵢ, three to an element.
+//! For each product the seeds give every operator shares of two factors a and b, of a mask r, and a sharing z of
+//! zero whose degree is 2t. Operator i sends everyone its *products*, mᵢ = aᵢ bᵢ + rᵢ + zᵢ, three to an element.
 //! They lie on a polynomial of degree 2t whose constant is the *correction* d = ab + r. There is one right
 //! correction, so nothing has to be agreed, only checked. Either of these suffices:
 //!
@@ -9,9 +10,10 @@
 //!   with even one operator missing they do not.
 //! - The products of 2t + 1 operators come with a [proof](crate::proof).
 //!
-//! To AND x and y, the operators open p = x + a and q = y + b. Then xy = p y + q x + p q + d + r, which is
-//! linear in the shares. Only d has to be stored, and it is public: a, b and r are drawn again when they are
-//! needed. And since d is not needed to send p and q, a layer can start before its triples are finished.
+//! A block's template says which factors each product has. To evaluate a gate, the operators open each input under
+//! its mask, and the outputs are then linear in the shares. Only d has to be stored, and it is public: the masks
+//! are drawn again when they are needed. And since d is not needed to send the masked inputs, a layer can start
+//! before its products are finished.
 
 use crate::{
     BlockName, Seeds, Shares,
@@ -21,31 +23,32 @@ use crate::{
     lines::{Slab, Trio},
     opening::{self, Opened},
     prf::{Draw, Streams, Weights},
-    shape::GROUP_BYTES,
+    template::{Step, Wiring},
 };
 use bulkhead_primitives::{Committee, OperatorId};
 use std::{ops::Range, sync::Arc};
 
-/// One operator's view of one block of triples.
+/// One operator's view of one block of prepared products.
+///
+/// A block is a series of groups of products. Its first `template.products()` groups serve one group of gates,
+/// the next so many another, and so on. The few that are left over at the end are never used.
 pub struct Block {
     pub(crate) name: BlockName,
     pub(crate) seeds: Arc<Seeds>,
+    wiring: &'static Wiring,
     streams: Streams,
 }
 
 /// The corrections of one block, known to be right.
 pub struct Corrections(Opened);
 
-/// Some groups of a layer of ANDs, and the triples that they take.
+/// Some groups of a layer's gates, and the place in a block of the products that they take.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Span {
     pub groups: Range<usize>,
-    /// The place in the block of the first group's triples. No other span may overlap it there.
-    pub first_triples: usize,
+    /// Among the groups of gates that the block serves. No other span may overlap it there.
+    pub first_in_block: usize,
 }
-
-/// Every seed's bits for one group of triples, by [`Part`].
-pub(crate) struct Draws([Draw; 5]);
 
 /// One group of an operator's shares, or of somebody's shares of those shares.
 pub(crate) struct Factors {
@@ -55,50 +58,78 @@ pub(crate) struct Factors {
     pub blinding: Slab,
 }
 
-/// The point x of the operator whose shares are meant, and x².
-pub(crate) struct Owner([Slab; 2]);
-
-impl Owner {
-    pub fn new(operator: OperatorId) -> Self {
-        let x = Small::point(operator);
-        Self([x, x * x].map(Slab::splat))
-    }
+/// Turns the seeds' bits into one party's view of some operator's shares.
+///
+/// An operator's shares are linear in the seeds' bits, so the weights alone say whose view this is.
+pub(crate) struct View {
+    weights: Weights,
+    /// The point x of the operator whose shares are meant, and x².
+    powers: [Slab; 2],
+    /// The atoms of the current group of gates, term by term.
+    atoms: Vec<Trio>,
 }
 
-impl Draws {
-    pub const EMPTY: Self = Self([Draw::EMPTY; 5]);
-
-    /// An operator's shares are linear in the seeds' bits, so the weights alone say whose view this is.
-    #[inline(always)]
-    pub fn factors(&self, weights: &Weights, owner: &Owner) -> Factors {
-        let [a, b, r, u, v] = &self.0;
-        // Each seed adds f(x) · x · (u + v x) to the sharing of zero, where u and v are whole elements.
-        let zero =
-            slab_dot([Slab::pack(weights.apply(u)), Slab::pack(weights.apply(v))].iter().zip(&owner.0));
-        Factors { a: weights.apply(a), b: weights.apply(b), blinding: Slab::pack(weights.apply(r)) + zero }
+impl View {
+    pub fn new(block: &Block, weights: Weights, owner: OperatorId) -> Self {
+        let x = Small::point(owner);
+        let atoms = vec![[Slab::ZERO; 3]; block.wiring.terms()];
+        Self { weights, powers: [x, x * x].map(Slab::splat), atoms }
     }
 }
 
 impl Block {
     pub fn new(seeds: &Arc<Seeds>, name: BlockName) -> Self {
         assert_eq!(name.epoch, seeds.epoch(), "a block is made from its own epoch's seeds");
-        Self { name, seeds: seeds.clone(), streams: seeds.streams(&Label::Triples { block: name }) }
+        let wiring = name.template.wiring();
+        assert_eq!(name.wiring, wiring.digest, "a block is named after its own wiring");
+        Self { name, seeds: seeds.clone(), wiring, streams: seeds.streams(&Label::Triples { block: name }) }
     }
 
     pub fn name(&self) -> &BlockName {
         &self.name
     }
 
+    /// Shows `visit` every group of the block in order, as each of the views sees it: the view's index, the group,
+    /// and its factors. The views share one pass over the seeds' streams.
     #[inline(always)]
-    pub(crate) fn draw(&self, group: usize, draws: &mut Draws) {
-        // A sharing of zero has t free coefficients for each seed. With t = 1, v stays zero.
-        let parts = &Part::ALL[..3 + self.seeds.committee().faults()];
-        for (part, draw) in parts.iter().zip(&mut draws.0) {
-            self.streams.draw(part.start(), group, draw);
+    pub(crate) fn walk(&self, views: &mut [View], mut visit: impl FnMut(usize, usize, &Factors)) {
+        let Wiring { inputs, factors, .. } = self.wiring;
+        let [mut input_mask, mut r, mut u, mut v] = [Draw::EMPTY; 4];
+        for group in 0..self.name.groups() {
+            let product = group % factors.len();
+            if product == 0 {
+                for input in 0..*inputs {
+                    self.draw_input_mask(group / factors.len(), input, &mut input_mask);
+                    for view in views.iter_mut() {
+                        view.atoms[input] = view.weights.apply(&input_mask);
+                    }
+                }
+            }
+            self.streams.draw(Part::ProductMask.start(), group, &mut r);
+            // A sharing of zero has t free coefficients for each seed. With t = 1, v stays zero.
+            self.streams.draw(Part::U.start(), group, &mut u);
+            if self.seeds.committee().faults() > 1 {
+                self.streams.draw(Part::V.start(), group, &mut v);
+            }
+            for (index, View { weights, powers, atoms }) in views.iter_mut().enumerate() {
+                // Each seed adds f(x) · x · (u + v x) to the sharing of zero, where u and v are whole elements.
+                let coefficients = [Slab::pack(weights.apply(&u)), Slab::pack(weights.apply(&v))];
+                let zero = slab_dot(coefficients.iter().zip(&*powers));
+                let mask = weights.apply(&r);
+                atoms[inputs + product] = mask;
+                let [a, b] = factors[product];
+                visit(index, group, &Factors { a: atoms[a], b: atoms[b], blinding: Slab::pack(mask) + zero });
+            }
         }
     }
 
-    /// This operator's products, of [`Shape::block_bytes`](crate::Shape::block_bytes).
+    /// Each input of each group of gates has a place of its own in the stream, so that no mask covers two bits.
+    #[inline(always)]
+    fn draw_input_mask(&self, gates: usize, input: usize, into: &mut Draw) {
+        self.streams.draw(Part::InputMask.start(), gates * self.wiring.inputs + input, into);
+    }
+
+    /// This operator's products, of [`BlockName::bytes`].
     pub fn products(&self) -> Vec<u8> {
         self.products_and(|_| {})
     }
@@ -106,35 +137,38 @@ impl Block {
     /// The products, showing each group's factors to `keep` on the way.
     #[inline(always)]
     pub(crate) fn products_and(&self, mut keep: impl FnMut(&Factors)) -> Vec<u8> {
-        let mut products = Vec::with_capacity(self.name.shape.block_bytes());
+        let mut products = Vec::with_capacity(self.name.bytes());
+        let own = View::new(self, self.streams.weights.clone(), self.seeds.operator());
         vectorised(
             #[inline(always)]
             || {
-                let (mut draws, owner) = (Draws::EMPTY, Owner::new(self.seeds.operator()));
-                for group in 0..self.name.shape.block_groups() {
-                    self.draw(group, &mut draws);
-                    let factors = draws.factors(&self.streams.weights, &owner);
-                    let product = Slab::packed_products(&factors.a, &factors.b) + factors.blinding;
-                    products.extend_from_slice(bytemuck::bytes_of(&product));
-                    keep(&factors);
-                }
+                self.walk(
+                    &mut [own],
+                    #[inline(always)]
+                    |_, _, factors| {
+                        let product = Slab::packed_products(&factors.a, &factors.b) + factors.blinding;
+                        products.extend_from_slice(bytemuck::bytes_of(&product));
+                        keep(factors);
+                    },
+                );
             },
         );
         products
     }
 
-    /// Appends the vector that opens x + a and y + b.
-    pub fn mask(&self, span: &Span, x: &Shares, y: &Shares, to: &mut Vec<u8>) {
-        to.reserve(self.vector_bytes(span));
+    /// Appends the vector that opens the gates' inputs under their masks: group by group, and input by input.
+    pub fn mask(&self, span: &Span, inputs: &[Shares], to: &mut Vec<u8>) {
+        assert_eq!(inputs.len(), self.wiring.inputs);
+        assert!(span.first_in_block + span.groups.len() <= self.name.gate_groups());
         vectorised(
             #[inline(always)]
             || {
                 let mut draw = Draw::EMPTY;
-                for (group, triples) in span.groups.clone().zip(span.first_triples..) {
-                    for (side, part) in [(x, Part::A), (y, Part::B)] {
-                        self.streams.draw(part.start(), triples, &mut draw);
-                        let masked =
-                            Slab::pack(side.load(group)) + Slab::pack(self.streams.weights.apply(&draw));
+                for (group, gates) in span.groups.clone().zip(span.first_in_block..) {
+                    for (input, shares) in inputs.iter().enumerate() {
+                        self.draw_input_mask(gates, input, &mut draw);
+                        let mask = self.streams.weights.apply(&draw);
+                        let masked = Slab::pack(shares.load(group)) + Slab::pack(mask);
                         to.extend_from_slice(bytemuck::bytes_of(&masked));
                     }
                 }
@@ -142,41 +176,68 @@ impl Block {
         );
     }
 
-    /// The length of what [`Self::mask`] appends.
-    fn vector_bytes(&self, span: &Span) -> usize {
-        assert!(span.first_triples + span.groups.len() <= self.name.shape.block_groups());
-        2 * GROUP_BYTES * span.groups.len()
-    }
-
-    /// Replaces a span of x by x AND y, given what the vectors of [`Self::mask`] opened to.
-    pub fn multiply(
+    /// Fills a span of the gates' outputs. What [`Self::mask`] appended lies in `opened` from `first_opened` on.
+    pub fn evaluate(
         &self,
         span: &Span,
-        opened: &Opened,
+        (opened, first_opened): (&Opened, usize),
         corrections: &Corrections,
-        x: &mut Shares,
-        y: &Shares,
+        inputs: &[Shares],
+        outputs: &mut [Shares],
     ) {
-        let (pairs, _) = opened.slabs().as_chunks();
-        assert_eq!(pairs.len(), span.groups.len());
+        let wiring = self.wiring;
+        let opened = opened.slabs()[first_opened..].chunks_exact(wiring.inputs);
+        assert!(opened.len() >= span.groups.len());
+        let mut terms = vec![[Slab::ZERO; 3]; wiring.terms()];
         vectorised(
             #[inline(always)]
             || {
                 let mut draw = Draw::EMPTY;
-                for ((group, triples), [p, q]) in span.groups.clone().zip(span.first_triples..).zip(pairs) {
-                    self.streams.draw(Part::R.start(), triples, &mut draw);
-                    let (mut product, d) =
-                        (self.streams.weights.apply(&draw), corrections.0.slabs()[triples]);
-                    let (left, right) = (x.load(group), y.load(group));
-                    for line in 0..3 {
-                        let (p, q) = (p.0[line], q.0[line]);
-                        let linear = right[line].times_bits(p) + left[line].times_bits(q);
-                        product[line] = (product[line] + linear).plus_bits(p & q ^ d.0[line]);
+                for ((group, gates), opened) in span.groups.clone().zip(span.first_in_block..).zip(opened) {
+                    // An input's mask need not be drawn again: it is the input plus what was opened.
+                    for (input, shares) in inputs.iter().enumerate() {
+                        terms[input] = plus_public(shares.load(group), &opened[input]);
                     }
-                    x.store(group, product);
+                    let first_product = gates * wiring.factors.len();
+                    for (product, atom) in terms[wiring.inputs..].iter_mut().enumerate() {
+                        self.streams.draw(Part::ProductMask.start(), first_product + product, &mut draw);
+                        *atom = self.streams.weights.apply(&draw);
+                    }
+
+                    run(&wiring.corrections, &corrections.0.slabs()[first_product..], &mut terms);
+                    run(&wiring.shifts, opened, &mut terms);
+
+                    for (output, summands) in outputs.iter_mut().zip(&wiring.outputs) {
+                        let mut sum = [Slab::ZERO; 3];
+                        for &summand in summands {
+                            let term = &terms[summand];
+                            sum = [sum[0] + term[0], sum[1] + term[1], sum[2] + term[2]];
+                        }
+                        output.store(group, sum);
+                    }
                 }
             },
         );
+    }
+}
+
+/// An opened slab holds one group of public bits, a line in each of its planes.
+#[inline(always)]
+fn plus_public(shares: Trio, Slab(bits): &Slab) -> Trio {
+    [shares[0].plus_bits(bits[0]), shares[1].plus_bits(bits[1]), shares[2].plus_bits(bits[2])]
+}
+
+#[inline(always)]
+fn run(steps: &[Step], publics: &[Slab], terms: &mut [Trio]) {
+    for step in steps {
+        let public = &publics[step.public];
+        let Some(from) = step.from else {
+            terms[step.to] = plus_public(terms[step.to], public);
+            continue;
+        };
+        for (line, &bits) in public.0.iter().enumerate() {
+            terms[step.to][line] = terms[step.to][line] + terms[from][line].times_bits(bits);
+        }
     }
 }
 

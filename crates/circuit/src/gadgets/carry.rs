@@ -5,13 +5,21 @@
 //! to know either. Joining two stretches costs two ANDs, and pushing a carry through one costs one. So the
 //! last carry of n columns, pushed through k stretches, takes 2n - k ANDs: each layer saved costs one AND.
 
-use crate::{Circuit, Wire};
+use crate::{Circuit, Cost, Wire};
+use bulkhead_sharing::Template;
 
 #[derive(Clone)]
 pub(super) struct Stretch {
-    decides: Wire,
+    pub decides: Wire,
     /// Means nothing where the stretch does not decide.
-    carry: Wire,
+    pub carry: Wire,
+}
+
+impl Stretch {
+    /// The carry that enters a chain, as the stretch below all its columns.
+    pub fn deciding(carry: Wire) -> Self {
+        Self { decides: Wire::ONE, carry }
+    }
 }
 
 impl Circuit {
@@ -26,6 +34,10 @@ impl Circuit {
     /// The carry that leaves the last column.
     pub(super) fn last_carry(&mut self, mut columns: Vec<Stretch>, mut carry: Wire) -> Wire {
         columns.retain(|column| column.decides.as_constant() != Some(false));
+        if self.shape.is_wide() {
+            let lanes = lanes(&columns);
+            return self.last_carry_wide(columns, carry, lanes);
+        }
         let shallow = self.shape.pays(1, lanes(&columns));
         let mut rest = &columns[..];
         while let Some((first, others)) = rest.split_first() {
@@ -42,8 +54,11 @@ impl Circuit {
 
     /// The carry that enters each column, and then the one that leaves the last.
     pub(super) fn all_carries(&mut self, columns: Vec<Stretch>, carry: Wire) -> Vec<Wire> {
+        if let Some(radix) = self.radix_that_pays(&columns, &carry) {
+            return self.all_carries_wide(columns, carry, radix);
+        }
         let mut carries = vec![carry];
-        if !self.doubling_pays(&columns, &carries[0]) {
+        if self.shape.is_wide() || !self.doubling_pays(&columns, &carries[0]) {
             for (index, column) in columns.iter().enumerate() {
                 let carry = self.push(column, &carries[index]);
                 carries.push(carry);
@@ -51,7 +66,7 @@ impl Circuit {
             return carries;
         }
         // Sklansky's network: each round joins the upper half of every block to all of its lower half.
-        let mut prefixes = vec![Stretch { decides: Wire::ONE, carry: carries.remove(0) }];
+        let mut prefixes = vec![Stretch::deciding(carries.remove(0))];
         prefixes.extend(columns);
         for half in (0..prefixes.len().next_power_of_two().ilog2()).map(|round| 1 << round) {
             for upper in (0..prefixes.len()).filter(|index| index & half != 0) {
@@ -59,6 +74,22 @@ impl Circuit {
             }
         }
         prefixes.into_iter().map(|prefix| prefix.carry).collect()
+    }
+
+    /// The radix of the cheapest network of wide gates, unless a rippling carry is cheaper still.
+    fn radix_that_pays(&self, columns: &[Stretch], carry: &Wire) -> Option<usize> {
+        if !self.shape.is_wide() {
+            return None;
+        }
+        let open = || columns.iter().filter(|column| column.decides.is_shared());
+        let last_arrival = open().map(|column| self.arrival(column)).fold(self.ready(carry), u32::max);
+        let rippled = open().fold(self.ready(carry), |ready, column| ready.max(self.arrival(column)) + 1);
+        let work = self.shape.price(Template::AND, open().count() * lanes(columns));
+        let rippling = Cost { layers: rippled - last_arrival, work };
+        // Columns of zeros above the numbers cost nothing.
+        let width = columns.iter().rposition(|column| column.decides.is_shared())? + 1;
+        let (radix, cost) = self.cheapest_radix(width, lanes(columns));
+        (self.shape.total(cost) < self.shape.total(rippling)).then_some(radix)
     }
 
     /// A rippling carry keeps pace with operands that are themselves rippling, and then costs no layers.
@@ -86,11 +117,11 @@ impl Circuit {
         Some(stretch)
     }
 
-    fn arrival(&self, stretch: &Stretch) -> u32 {
+    pub(super) fn arrival(&self, stretch: &Stretch) -> u32 {
         self.ready(&stretch.decides).max(self.ready(&stretch.carry))
     }
 
-    fn join(&mut self, lower: &Stretch, upper: &Stretch) -> Stretch {
+    pub(super) fn join(&mut self, lower: &Stretch, upper: &Stretch) -> Stretch {
         Stretch { decides: self.or(&lower.decides, &upper.decides), carry: self.push(upper, &lower.carry) }
     }
 

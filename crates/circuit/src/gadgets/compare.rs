@@ -16,6 +16,9 @@ impl Circuit {
 
     /// Whether any wire is set. Those that are ready first are joined first.
     pub fn any(&mut self, wires: &[Wire]) -> Wire {
+        if self.shape.is_wide() {
+            return !self.all_wide(&complement(wires));
+        }
         let mut wires = wires.to_vec();
         wires.sort_by_key(|wire| self.lateness(wire));
         while let Some(first) = wires.pop() {

@@ -7,7 +7,7 @@ impl Shape {
     /// How many of so many `bits` a step should find, if it takes so many layers, and so many ANDs for each value
     /// of the digit but zero.
     pub fn cheapest_digit(self, bits: usize, step_layers: u32, trial_ands: usize, widest: usize) -> usize {
-        let waiting = u128::from(step_layers) * u128::from(self.ands_per_layer);
+        let waiting = u128::from(step_layers) * u128::from(self.ands_per_layer());
         let cost = |&digit_bits: &usize| {
             let trials = (1u128 << digit_bits) - 1;
             bits.div_ceil(digit_bits) as u128 * (waiting + trials * trial_ands as u128)

@@ -1,40 +1,26 @@
 //! Arithmetic on numbers made of wires. Operands of one operation have the same width.
 //!
-//! Comparison and addition come in a small form, with the fewest ANDs, and a shallow one, with the fewest
-//! layers. Each use picks its own by the circuit's [`Shape`], its number of lanes, and when its operands'
+//! Comparison and addition come in a small form, with the fewest ANDs, a shallow one, with the fewest
+//! layers of ANDs, and wide ones, with fewer layers still.
+//! Each use picks its own by the circuit's [`Shape`], its number of lanes, and when its operands'
 //! bits will be ready. Everything else is built from those two.
 
 mod add;
 mod carry;
 mod compare;
+mod conjunction;
 mod digits;
 mod divide;
 mod multiply;
 mod select;
 mod shift;
+mod tree;
+mod wide_carry;
 
-use crate::{Circuit, Wire};
+use crate::{Circuit, Shape, Wire};
 
 /// Two's complement, least significant bit first.
 pub type Number = Vec<Wire>;
-
-/// What a layer is worth in ANDs: how many the operators could do in the time of one more exchange.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Shape {
-    pub ands_per_layer: u64,
-}
-
-impl Shape {
-    /// The fewest ANDs, however many layers that takes.
-    pub const SMALL: Self = Self { ands_per_layer: 0 };
-    /// The fewest layers, however many ANDs that takes.
-    pub const SHALLOW: Self = Self { ands_per_layer: u64::MAX };
-
-    /// Whether so many layers are worth more than so many ANDs.
-    pub fn pays(self, layers_saved: u32, extra_ands: usize) -> bool {
-        self.ands_per_layer.saturating_mul(layers_saved.into()) > extra_ands as u64
-    }
-}
 
 pub fn constant(value: u64, width: usize) -> Number {
     (0..width).map(|bit| Wire::constant(bit < 64 && value >> bit & 1 == 1)).collect()

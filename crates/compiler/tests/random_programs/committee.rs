@@ -8,7 +8,7 @@ use bulkhead_compiler::{Compiled, Mechanism};
 use bulkhead_engine::{Batch, Cleared, Engine, Seat};
 use bulkhead_language::ir::Op;
 use bulkhead_primitives::{AuctionId, Outcome, Party, Window};
-use bulkhead_sharing::{Carry, Joint, Rows, Shares};
+use bulkhead_sharing::{Carry, InTheClear, Joint, Layer, Rows, Shares};
 use bulkhead_workload::{Line, Row, Workload};
 use futures::FutureExt;
 use rand::{RngExt, rngs::StdRng, seq::SliceRandom};
@@ -163,16 +163,15 @@ fn append(byte: u8, bytes: usize, to: &mut Rows) {
 }
 
 impl Joint for Operator<'_> {
-    async fn and(&mut self, x: Shares, y: &Shares) -> Shares {
-        let product: Vec<u64> = x.planes[0].iter().zip(&y.planes[0]).map(|(x, y)| x & y).collect();
-        self.exchange(&product).await;
-        Shares::public(product)
-    }
-
-    async fn open(&mut self, x: &Shares) -> Vec<u64> {
-        self.exchange(&x.planes[0]).await;
-        self.seen.extend(&x.planes[0]);
-        x.planes[0].clone()
+    async fn exchange(&mut self, layer: Layer) -> bulkhead_sharing::Outcome {
+        let outcome = InTheClear::default().exchange(layer).await;
+        let mut sent = outcome.revealed.clone();
+        for output in outcome.outputs.iter().flatten() {
+            sent.extend(&output.planes[0]);
+        }
+        Operator::exchange(self, &sent).await;
+        self.seen.extend(&outcome.revealed);
+        outcome
     }
 
     fn random(&mut self, words: usize) -> Shares {

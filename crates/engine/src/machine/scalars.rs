@@ -112,6 +112,8 @@ fn arithmetic(circuit: &mut Circuit, binary: Binary, x: &[Wire], y: &[Wire], sig
             circuit.keep(&defined, &quotient)
         }
         Binary::Remainder => circuit.divide(x, y, signed).1,
+        Binary::And if x.len() == 1 => vec![circuit.all(&[x, y].concat())],
+        Binary::Or if x.len() == 1 => vec![circuit.any(&[x, y].concat())],
         Binary::And => circuit.bitwise(x, y, Circuit::and),
         Binary::Or => circuit.bitwise(x, y, Circuit::or),
         Binary::Xor => circuit.bitwise(x, y, Circuit::xor),
@@ -150,8 +152,9 @@ mod tests {
         let constant = vec![y[y.len() / 3]; x.len()];
         let cases =
             [(&y, [true, true]), (&y, [true, false]), (&y, [false, true]), (&constant, [true, false])];
-        for (shape, (y, shared)) in
-            [Shape::SMALL, Shape::SHALLOW].into_iter().flat_map(|shape| cases.map(|case| (shape, case)))
+        for (shape, (y, shared)) in [Shape::SMALL, Shape::SHALLOW, Shape::WIDEST, Shape::wide(2_000_000, 4)]
+            .into_iter()
+            .flat_map(|shape| cases.map(|case| (shape, case)))
         {
             let mut circuit = Circuit::new(shape);
             let columns = [(&x, shared[0]), (y, shared[1])].map(|(words, shared)| {

@@ -34,9 +34,12 @@ fn programs(folder: &Path) -> Vec<PathBuf> {
 
 fn check(name: &str, source: &str, draw: impl Fn(&Engine) -> Workload) {
     let central = bulkhead_language::lower(source).unwrap();
-    for (naive, shape) in
-        [(false, Shape::SMALL), (false, Shape::SHALLOW), (true, Shape { ands_per_layer: 20 })]
-    {
+    for (naive, shape) in [
+        (false, Shape::SMALL),
+        (false, Shape::SHALLOW),
+        (true, Shape::narrow(20)),
+        (false, Shape::wide(2_000_000, 2)),
+    ] {
         let engine = engine(source, naive).with_shape(shape);
         let workload = draw(&engine);
         let lines = rehearse_with(&engine, &workload, Scattered::new, Scattered::unmask).unwrap().lines;

@@ -17,7 +17,8 @@ fn random_programs_give_the_central_results() {
         let (auctions, members) = [(1, 3), (5, 2), (70, 2), (9, 7)][seed as usize % 4];
         let plan = Arbitrary { auctions, members, equivocate: 0.02, seed, ..Arbitrary::default() };
         let workload = plan.generate(compiled.interface());
-        let shape = [Shape::SMALL, Shape::SHALLOW, Shape { ands_per_layer: 30 }][seed as usize % 3];
+        let shapes = [Shape::SMALL, Shape::SHALLOW, Shape::narrow(30), Shape::WIDEST, Shape::wide(5_000, 4)];
+        let shape = shapes[seed as usize % shapes.len()];
         let engine = Engine::new(compiled.clone()).with_shape(shape);
         let lines = rehearse_with(&engine, &workload, Scattered::new, Scattered::unmask).unwrap().lines;
         if let Some(difference) = compare(&evaluate(&compiled.program, &workload, 0), &lines).first() {
@@ -51,9 +52,10 @@ fn the_version_fixes_which_gate_takes_which_triple() {
     let merging = engine(&tournaments::program("some.smallest(3, |offer| offer.price)"), false);
     let fingerprints = (0..).zip(generated.chain([merging])).flat_map(|(seed, engine)| {
         let workload = Arbitrary { auctions: 20, seed, ..Arbitrary::default() }.generate(engine.interface());
+        let engine = if seed % 2 == 0 { engine.with_shape(Shape::wide(50_000, 2)) } else { engine };
         let joints = rehearse_with(&engine, &workload, Scattered::new, Scattered::unmask).unwrap().joints;
         joints.into_iter().map(|joint| (joint.fingerprint, joint.transcript))
     });
     let fingerprint = Digest::of("programs", &fingerprints.collect::<Vec<_>>());
-    assert_eq!((Compiled::VERSION, &fingerprint.to_string()[..16]), (10, "8a2bc44d551a879a"));
+    assert_eq!((Compiled::VERSION, &fingerprint.to_string()[..16]), (11, "43c976ce16bcc869"));
 }

@@ -82,6 +82,7 @@ impl Operators {
                 seeds: seeds.clone(),
                 shard,
                 shape: Shape::SMALL,
+                network: bulkhead_joint::Network::LOCAL,
                 prefix: Bytes::new(),
             };
             Computation::start(config, Post { from: seeds.operator(), frames: frames.clone() })
@@ -142,6 +143,7 @@ impl Operators {
 fn five_operators_give_the_central_results() {
     for seed in 0..8 {
         let engine = Engine::new(Arc::new(Generator::program(seed)));
+        let engine = if seed % 2 == 0 { engine } else { engine.with_shape(bulkhead_engine::Shape::WIDEST) };
         let workload =
             Arbitrary { seed, equivocate: 0.02, ..Arbitrary::default() }.generate(engine.interface());
         let lines = Simulation::new(seed)

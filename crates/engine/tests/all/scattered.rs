@@ -4,7 +4,7 @@
 //! its three planes, which obeys the same linear rules as a real share, and every fresh share is random.
 
 use bulkhead_primitives::{AuctionId, Digest, Party};
-use bulkhead_sharing::{Carry, InTheClear, Joint, Rows, Shares};
+use bulkhead_sharing::{Carry, Gates, InTheClear, Joint, Layer, Outcome, Rows, Shares};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
 pub struct Scattered {
@@ -62,18 +62,23 @@ fn gather(shares: &Shares) -> Shares {
 }
 
 impl Joint for Scattered {
-    async fn and(&mut self, x: Shares, y: &Shares) -> Shares {
-        self.transcript.push((x.words(), Vec::new()));
-        let (x, y) = (gather(&x), gather(y));
-        self.fingerprint = Digest::of("layer", &(self.fingerprint, &x.planes[0], &y.planes[0]));
-        let product = self.plain.and(x, &y).await;
-        self.scatter(product)
-    }
-
-    async fn open(&mut self, x: &Shares) -> Vec<u64> {
-        let opened = self.plain.open(&gather(x)).await;
-        self.transcript.push((x.words(), opened.clone()));
-        opened
+    async fn exchange(&mut self, layer: Layer) -> Outcome {
+        let mut plain = Layer { gates: Vec::new(), reveal: gather(&layer.reveal) };
+        for Gates { template, inputs } in layer.gates {
+            let inputs: Vec<_> = inputs.iter().map(gather).collect();
+            self.transcript.push((inputs[0].words(), Vec::new()));
+            let operands: Vec<_> = inputs.iter().map(|input| &input.planes[0]).collect();
+            self.fingerprint = Digest::of("layer", &(self.fingerprint, template, operands));
+            plain.gates.push(Gates { template, inputs });
+        }
+        let mut outcome = self.plain.exchange(plain).await;
+        if !outcome.revealed.is_empty() {
+            self.transcript.push((outcome.revealed.len(), outcome.revealed.clone()));
+        }
+        for output in outcome.outputs.iter_mut().flatten() {
+            *output = self.scatter(std::mem::take(output));
+        }
+        outcome
     }
 
     fn random(&mut self, words: usize) -> Shares {

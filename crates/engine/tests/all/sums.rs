@@ -20,7 +20,7 @@ fn program(answer: &str) -> String {
 
 /// From the fewest ANDs to the fewest layers. Between them, digits have every width.
 fn shapes() -> [Shape; 6] {
-    [0, 100, 400, 2_000, 10_000, u64::MAX].map(|ands_per_layer| Shape { ands_per_layer })
+    [0, 100, 400, 2_000, 10_000, u64::MAX].map(Shape::narrow)
 }
 
 fn agrees_in_every_shape(answer: &str) {

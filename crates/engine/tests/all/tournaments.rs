@@ -51,12 +51,14 @@ fn every_shape_chooses_the_same_rows() {
             let plan = Arbitrary { rounds: 1, auctions, members, slots, seed, ..Arbitrary::default() };
             let workload = plan.generate(engine.interface());
             let expected = evaluate(&central, &workload, 0);
-            for ands_per_layer in [0, 30, 100, 300, 1_000, u64::MAX] {
-                let engine = engine.clone().with_shape(Shape { ands_per_layer });
+            let narrow = [0, 30, 100, 300, 1_000, u64::MAX].map(Shape::narrow);
+            let wide = [500, 5_000, 50_000, u64::MAX].map(|exchange| Shape::wide(exchange, 2));
+            for shape in narrow.into_iter().chain(wide) {
+                let engine = engine.clone().with_shape(shape);
                 let lines =
                     rehearse_with(&engine, &workload, Scattered::new, Scattered::unmask).unwrap().lines;
                 if let Some(difference) = compare(&expected, &lines).first() {
-                    panic!("{source}\nseed {seed}, a layer is worth {ands_per_layer}:\n{difference}");
+                    panic!("{source}\nseed {seed}, {shape:?}:\n{difference}");
                 }
             }
         }

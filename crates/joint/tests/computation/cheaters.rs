@@ -110,14 +110,14 @@ fn products_sent_after_a_true_claim_do_not_take_its_place() {
     let mut false_products = BTreeMap::new();
     let accused = accused_after(move |cluster, from, to, message| match &message {
         Message::Block { part: Part::Products { .. }, .. } => None,
-        &Message::Block { stream, index, part: Part::Claim { ref products, .. } } => {
-            let plain = Message::Block { stream, index, part: Part::Products { products: products.clone() } };
-            false_products.insert((from, stream, index), cluster.spoil(from, plain));
+        &Message::Block { series, index, part: Part::Claim { ref products, .. } } => {
+            let plain = Message::Block { series, index, part: Part::Products { products: products.clone() } };
+            false_products.insert((from, series, index), cluster.spoil(from, plain));
             Some(message)
         }
         // These arrive once the claim has been answered, and before it is upheld.
-        &Message::Block { stream, index, part: Part::Answers(_) } => {
-            cluster.post(from, to, &false_products[&(from, stream, index)]);
+        &Message::Block { series, index, part: Part::Answers(_) } => {
+            cluster.post(from, to, &false_products[&(from, series, index)]);
             Some(message)
         }
         _ => Some(message),
@@ -161,7 +161,9 @@ fn products_shown_to_two_honest_operators_only_stop_nobody() {
                 cluster.storm();
             }
             cluster.start(0..7);
-            (0..7).for_each(|operator| cluster.operator(operator).want(circuit_ands()));
+            (0..7).for_each(|operator| {
+                cluster.operator(operator).want(&bulkhead_sharing::Usage::of_ands(circuit_ands()))
+            });
             world.sleep(Duration::from_millis(100)).await;
             assert!(
                 stormy || (cluster.operator(2).ready_ands() > 0 && cluster.operator(4).ready_ands() == 0)

@@ -135,6 +135,7 @@ impl Cluster {
                 seeds: self.0.seeds[usize::from(operator)].clone(),
                 shard: SHARD,
                 shape: shape(),
+                network: bulkhead_joint::Network::LOCAL,
                 prefix: Bytes::from_static(b"prefix"),
             };
             let computation = Arc::new(Computation::start(config, Outlet(self.clone(), operator)));

@@ -10,6 +10,7 @@ use bulkhead_primitives::{
     Committee::{Four, Seven},
     OperatorId,
 };
+use bulkhead_sharing::Usage;
 use std::{collections::BTreeMap, time::Duration};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -55,7 +56,7 @@ fn a_pool_that_is_made_ahead_needs_no_more_blocks() {
     simulate(Seven, 3, |cluster, world| async move {
         cluster.start(0..7);
         // Three who want it are enough to draw the others in.
-        (0..3).for_each(|operator| cluster.operator(operator).want(circuit_ands()));
+        (0..3).for_each(|operator| cluster.operator(operator).want(&Usage::of_ands(circuit_ands())));
         world.sleep(5 * SECOND).await;
         assert!((0..7).all(|operator| cluster.operator(operator).ready_ands() >= circuit_ands()));
         cluster.take_sent();
@@ -69,7 +70,7 @@ fn a_pool_that_is_made_ahead_needs_no_more_blocks() {
 fn a_pool_that_runs_dry_after_two_have_died_is_refilled() {
     simulate(Seven, 4, |cluster, world| async move {
         cluster.start(0..7);
-        (0..7).for_each(|operator| cluster.operator(operator).want(circuit_ands() / 2));
+        (0..7).for_each(|operator| cluster.operator(operator).want(&Usage::of_ands(circuit_ands() / 2)));
         world.sleep(5 * SECOND).await;
         cluster.kill(0);
         cluster.kill(3);
@@ -81,14 +82,14 @@ fn a_pool_that_runs_dry_after_two_have_died_is_refilled() {
 fn proofs_stop_when_everyone_is_back() {
     simulate(Seven, 5, |cluster, world| async move {
         cluster.start(0..6);
-        (0..6).for_each(|operator| cluster.operator(operator).want(circuit_ands() / 4));
+        (0..6).for_each(|operator| cluster.operator(operator).want(&Usage::of_ands(circuit_ands() / 4)));
         world.sleep(5 * SECOND).await;
         cluster.start([6]);
         world.sleep(5 * SECOND).await;
-        (0..7).for_each(|operator| cluster.operator(operator).want(circuit_ands()));
+        (0..7).for_each(|operator| cluster.operator(operator).want(&Usage::of_ands(circuit_ands())));
         world.sleep(5 * SECOND).await;
         cluster.take_sent();
-        (0..7).for_each(|operator| cluster.operator(operator).want(2 * circuit_ands()));
+        (0..7).for_each(|operator| cluster.operator(operator).want(&Usage::of_ands(2 * circuit_ands())));
         world.sleep(5 * SECOND).await;
         let sent = cluster.take_sent();
         assert!(sent.iter().any(|(_, _, message)| is_products(message)));
@@ -127,7 +128,7 @@ fn a_peer_asks_at_once_for_what_an_old_link_lost() {
     let finish = |is_told: bool| {
         simulate(Seven, 9, |cluster, world| async move {
             cluster.start(0..5);
-            (0..5).for_each(|operator| cluster.operator(operator).want(circuit_ands()));
+            (0..5).for_each(|operator| cluster.operator(operator).want(&Usage::of_ands(circuit_ands())));
             world.sleep(5 * SECOND).await;
             cluster.tamper(|_, from, to, message| ((from, to) != (0, 1)).then_some(message));
             let result = cluster.evaluate(0..5);
@@ -185,9 +186,11 @@ fn operators_that_restart_with_nothing_send_the_same_bytes() {
             for (from, _, message) in cluster.take_sent() {
                 let place = match &message {
                     Message::Vector { name, .. } => ("vector", name.stream, name.index),
-                    Message::Block { stream, index, part: Part::Claim { .. } } => ("claim", *stream, *index),
-                    Message::Block { stream, index, part: Part::Products { .. } } => {
-                        ("products", *stream, *index)
+                    Message::Block { series, index, part: Part::Claim { .. } } => {
+                        ("claim", series.stream, *index)
+                    }
+                    Message::Block { series, index, part: Part::Products { .. } } => {
+                        ("products", series.stream, *index)
                     }
                     _ => continue,
                 };

@@ -4,12 +4,14 @@ use crate::{
     NOBODY,
     cluster::{SHARD, shape, simulate},
 };
-use bulkhead_joint::wire::{Message, Part, Want};
+use bulkhead_joint::wire::{Message, Part, Series, Want};
 use bulkhead_primitives::{Committee::Seven, Digest, OperatorId, Signature};
-use bulkhead_sharing::opening::VectorName;
+use bulkhead_sharing::{Template, opening::VectorName};
 use bytes::Bytes;
 use rand::RngExt;
 use std::{sync::Arc, time::Duration};
+
+const ANDS: Series = Series { stream: 0, template: Template::AND };
 
 #[test]
 fn two_peers_cannot_make_us_compute() {
@@ -19,9 +21,13 @@ fn two_peers_cannot_make_us_compute() {
         for (cheater, index) in
             [0, 1].into_iter().flat_map(|cheater| [0, 1, 1000, u32::MAX].map(|index| (cheater, index)))
         {
-            cluster.post(cheater, 2, &Message::Progress { stream: 0, blocks: index, vectors: index });
+            cluster.post(
+                cheater,
+                2,
+                &Message::Progress { stream: 0, blocks: vec![(Template::AND, index)], vectors: index },
+            );
             cluster.post(cheater, 2, &Message::WantVectors { stream: 0, first: index, count: u8::MAX });
-            cluster.post(cheater, 2, &Message::Block { stream: 0, index, part: Part::Want(Want::Claim) });
+            cluster.post(cheater, 2, &Message::Block { series: ANDS, index, part: Part::Want(Want::Claim) });
         }
         world.sleep(Duration::from_secs(5)).await;
         assert!(cluster.take_sent().is_empty());
@@ -64,7 +70,8 @@ fn what_a_peer_sends_ahead_is_buffered_only_so_far() {
         for index in (0..50_000).rev().chain([u32::MAX]) {
             let name = VectorName { shard: SHARD, epoch: 0, inputs: Digest::ZERO, stream: 0, index };
             let vector = Message::Vector { name, signature: Signature([0; 64]), shares: bulk.clone() };
-            let block = Message::Block { stream: 0, index, part: Part::Products { products: bulk.clone() } };
+            let block =
+                Message::Block { series: ANDS, index, part: Part::Products { products: bulk.clone() } };
             for message in [vector, block] {
                 victim.deliver(
                     OperatorId(0),
@@ -73,6 +80,25 @@ fn what_a_peer_sends_ahead_is_buffered_only_so_far() {
             }
         }
         assert!((2..(4 << 20) / bulk.len()).contains(&Arc::strong_count(&kept)));
+        cluster.evaluate(2..7).await;
+    });
+}
+
+#[test]
+fn a_peer_cannot_make_us_buffer_blocks_for_every_template() {
+    simulate(Seven, 4, |cluster, _| async move {
+        cluster.start(2..7);
+        let victim = cluster.operator(2);
+        let kept = Arc::new(());
+        for (template, index) in
+            Template::all().flat_map(|template| (0..100).map(move |index| (template, index)))
+        {
+            let products = Bytes::from(vec![7; shape().of_template(template).block_bytes()]);
+            let series = Series { stream: 0, template };
+            let bytes = Message::Block { series, index, part: Part::Products { products } }.encode(&[]);
+            victim.deliver(OperatorId(0), Bytes::from_owner(Watched { bytes, _count: kept.clone() }));
+        }
+        assert!((2..200).contains(&Arc::strong_count(&kept)));
         cluster.evaluate(2..7).await;
     });
 }

@@ -43,9 +43,9 @@ impl Meddler for Flood {
                 };
                 standings.iter().flat_map(|it| requests(it.unpublished)).map(Message::Control).collect()
             }
-            &Message::Joint(shard, Joint::Block { stream, index, part: Part::Products { .. } }) => {
-                let want = |index, want| Joint::Block { stream, index, part: Part::Want(want) };
-                let vectors = Joint::WantVectors { stream, first: 0, count: u8::MAX };
+            &Message::Joint(shard, Joint::Block { series, index, part: Part::Products { .. } }) => {
+                let want = |index, want| Joint::Block { series, index, part: Part::Want(want) };
+                let vectors = Joint::WantVectors { stream: series.stream, first: 0, count: u8::MAX };
                 let requests =
                     [want(index, Want::Answers { stuck: true }), want(u32::MAX, Want::Claim), vectors];
                 return requests

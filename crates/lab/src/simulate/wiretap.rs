@@ -36,8 +36,8 @@ struct Heard {
 enum Subject {
     Inputs(Shard),
     Shares { of: OperatorId, shard: Shard, stream: u8, index: u32 },
-    Proof { of: OperatorId, shard: Shard, stream: u8, index: u32 },
-    Products { of: OperatorId, shard: Shard, stream: u8, index: u32 },
+    Proof { of: OperatorId, shard: Shard, series: bulkhead_joint::wire::Series, index: u32 },
+    Products { of: OperatorId, shard: Shard, series: bulkhead_joint::wire::Series, index: u32 },
     Results(Shard),
     Head(Window),
 }
@@ -129,13 +129,13 @@ impl Heard {
                     Digest::of_bytes(shares),
                 )
             }
-            Joint::Block { stream, index, part: Part::Products { ref products } } => {
-                self.once(Subject::Products { of, shard, stream, index }, Digest::of_bytes(products))
+            Joint::Block { series, index, part: Part::Products { ref products } } => {
+                self.once(Subject::Products { of, shard, series, index }, Digest::of_bytes(products))
             }
-            Joint::Block { stream, index, part: Part::Claim { ref claim, ref products } } => {
-                self.once(Subject::Products { of, shard, stream, index }, Digest::of_bytes(products))?;
+            Joint::Block { series, index, part: Part::Claim { ref claim, ref products } } => {
+                self.once(Subject::Products { of, shard, series, index }, Digest::of_bytes(products))?;
                 self.once(
-                    Subject::Proof { of, shard, stream, index },
+                    Subject::Proof { of, shard, series, index },
                     Digest::of("wiretap", &claim.statement),
                 )
             }

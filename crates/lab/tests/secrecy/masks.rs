@@ -103,7 +103,7 @@ fn masked(recording: &Recording) -> Vec<[u8; PIECE_BYTES]> {
     for record in recording.staged.audits.iter().flat_map(|(record, _)| &record.shards[..ROUNDS as usize]) {
         assert_eq!(record.sheets.len(), 2);
         strings.extend(record.sheets.iter().map(|sheet| sheet.sealed.to_vec()));
-        strings.extend(recording.openings(record.shard().window).ands);
+        strings.extend(recording.openings(record.shard().window).gates.into_values());
         // A carry ends in its secret.
         strings.extend(record.carry.0.iter().map(|carry| carry[carry.len() - PIECE_BYTES..].to_vec()));
         for result in &record.results {

@@ -2,7 +2,7 @@
 //!
 //! Operators 0 and 1 pool all that they have with carrier 2, who bids too much and wins nothing.
 
-use crate::recording::{Frame, Recording};
+use crate::recording::{Frame, GROUP_BYTES, Recording};
 use bulkhead_harness::local::Node;
 use bulkhead_lab::simulate::{Member, Scenario};
 use bulkhead_language::interface::Interface;
@@ -131,23 +131,21 @@ fn stripped(recording: &Recording, coalition: &Coalition) -> [(&'static str, Vec
             outputs.extend(bytes);
         }
     }
-    let (shape, [mut left, mut right]) =
-        (recording.exchanges[0].program.shape, recording.openings(WINDOW).ands);
-    let blocks = left.chunks_mut(shape.block_bytes()).zip(right.chunks_mut(shape.block_bytes()));
-    for (index, (left, right)) in (0..).zip(blocks) {
-        coalition.strip_ands(
-            BlockName { shard: WINDOW.shard(0), epoch: 0, shape, stream: 0, index },
-            [left, right],
-        );
+    let shape = recording.exchanges[0].program.shape;
+    let mut gates = Vec::new();
+    let mut across = Vec::new();
+    for (template, mut opened) in recording.openings(WINDOW).gates {
+        let gate_bytes = template.inputs() * GROUP_BYTES;
+        for (index, opened) in (0..).zip(opened.chunks_mut(shape.gate_groups(template) * gate_bytes)) {
+            coalition.strip_inputs(BlockName::new(WINDOW.shard(0), 0, shape, 0, template, index), opened);
+        }
+        // One mask on two inputs of a gate would leave each input looking random.
+        for inputs in opened.chunks(gate_bytes) {
+            across.extend(inputs.iter().zip(&inputs[GROUP_BYTES..]).map(|(one, next)| one ^ next));
+        }
+        gates.extend(opened);
     }
-    // One mask on both sides of a gate would leave each side looking random.
-    let across = left.iter().zip(&right).map(|(left, right)| left ^ right).collect();
-    [
-        ("sheets", sheets),
-        ("outputs", outputs),
-        ("gates", [left, right].concat()),
-        ("both sides of gates", across),
-    ]
+    [("sheets", sheets), ("outputs", outputs), ("gates", gates), ("both sides of gates", across)]
 }
 
 /// Pearson's statistic, with 255 degrees of freedom, for two samples of one size.

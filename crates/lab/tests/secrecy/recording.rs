@@ -7,7 +7,9 @@ use bulkhead_lab::{
 };
 use bulkhead_primitives::{AuctionId, Committee, Epoch, OperatorId, Party, Time, Window, codec};
 use bulkhead_protocol::feed::Feed;
-use bulkhead_sharing::{Carry, Coalition, GROUP_BITS, InTheClear, Rows, Seeds, Shares, opening};
+use bulkhead_sharing::{
+    Carry, Coalition, GROUP_BITS, InTheClear, Layer, Outcome, Rows, Seeds, Shares, Template, opening,
+};
 use bytes::Bytes;
 use futures::executor::block_on;
 use parking_lot::Mutex;
@@ -33,8 +35,8 @@ pub struct Recording {
 /// All that the operators opened while they computed one window.
 #[derive(Default)]
 pub struct Openings {
-    /// The left and the right sides of all ANDs, under their masks.
-    pub ands: [Vec<u8>; 2],
+    /// The inputs of each template's gates under their masks: group by group, and input by input.
+    pub gates: BTreeMap<Template, Vec<u8>>,
     /// What the program itself opened, call by call.
     pub others: Vec<Vec<u8>>,
 }
@@ -92,8 +94,9 @@ impl Recording {
         let mut groups = opened.chunks(GROUP_BYTES);
         for call in self.calls(window) {
             match call {
-                Call::And(count) => {
-                    (0..2 * count).for_each(|side| openings.ands[side % 2].extend(groups.next().unwrap()));
+                Call::Gates(template, count) => {
+                    let inputs = (0..count * template.inputs()).flat_map(|_| groups.next().unwrap());
+                    openings.gates.entry(template).or_default().extend(inputs);
                 }
                 Call::Open(count) => {
                     openings.others.push((0..count).flat_map(|_| groups.next().unwrap()).copied().collect());
@@ -135,7 +138,7 @@ impl Recording {
 
 /// With its length in groups.
 enum Call {
-    And(usize),
+    Gates(Template, usize),
     Open(usize),
 }
 
@@ -146,14 +149,12 @@ struct Rehearsal {
 }
 
 impl bulkhead_sharing::Joint for Rehearsal {
-    async fn and(&mut self, x: Shares, y: &Shares) -> Shares {
-        self.calls.push(Call::And(x.groups()));
-        self.joint.and(x, y).await
-    }
-
-    async fn open(&mut self, x: &Shares) -> Vec<u64> {
-        self.calls.push(Call::Open(x.groups()));
-        self.joint.open(x).await
+    async fn exchange(&mut self, layer: Layer) -> Outcome {
+        self.calls.extend(layer.gates.iter().map(|gates| Call::Gates(gates.template, gates.groups())));
+        if layer.reveal.groups() > 0 {
+            self.calls.push(Call::Open(layer.reveal.groups()));
+        }
+        self.joint.exchange(layer).await
     }
 
     fn random(&mut self, words: usize) -> Shares {

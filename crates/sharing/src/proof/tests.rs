@@ -7,12 +7,12 @@ use super::{
     weighted::Weighting,
 };
 use crate::{
-    BlockName, Evidence, Large, Shape,
+    BlockName, Evidence, Large, Shape, Template,
     field::Small,
     fixture::*,
     lines::Slab,
     prf::Weights,
-    triples::{Block, Draws, Owner},
+    triples::{Block, View},
 };
 use bulkhead_primitives::{Committee, Digest, OperatorId, Signed};
 use std::collections::BTreeSet;
@@ -49,7 +49,7 @@ fn dependency(values: impl Iterator<Item = Large>) -> Option<u128> {
 fn a_bare_quorum_upholds_true_claims_of_every_size() {
     for everyone in COMMITTEES.map(Everyone::new) {
         for doublings in 0..=9 {
-            let name = BlockName { shape: Shape::new(1, doublings).unwrap(), ..BLOCK };
+            let name = BlockName { shape: Shape::new(1, doublings).unwrap(), ..triples() };
             let (products, claim) =
                 claim(&everyone, usize::from(doublings) % everyone.committee.size(), name);
             let answers = everyone.answers(&claim, &products);
@@ -63,8 +63,8 @@ fn a_bare_quorum_upholds_true_claims_of_every_size() {
 #[test]
 fn one_wrong_bit_anywhere_fails_the_proof_and_is_evidence() {
     for everyone in COMMITTEES.map(Everyone::new) {
-        let block = Block::new(&everyone.seeds[2], BLOCK);
-        for bit in (0..8 * BLOCK.shape.block_bytes()).step_by(1021) {
+        let block = Block::new(&everyone.seeds[2], triples());
+        for bit in (0..8 * triples().shape.block_bytes()).step_by(1021) {
             let mut products = block.products();
             products[bit / 8] ^= 1 << (bit % 8);
             let claim = everyone.sign(2, block.prove_anyway(&products));
@@ -76,9 +76,36 @@ fn one_wrong_bit_anywhere_fails_the_proof_and_is_evidence() {
 }
 
 #[test]
+fn the_products_of_every_template_are_proved_and_one_wrong_bit_is_evidence() {
+    let everyone = Everyone::new(Committee::Seven);
+    for template in Template::all() {
+        let (mut products, honest) = claim(&everyone, 2, block_of(template));
+        assert!(everyone.upholds(&honest, &everyone.answers(&honest, &products)), "{template:?}");
+
+        // This is the product of the highest degree, whose factor is another product's mask.
+        products[(template.products() - 1) * crate::shape::GROUP_BYTES] ^= 1;
+        let lie = everyone.sign(2, everyone.blocks(block_of(template))[2].prove_anyway(&products));
+        assert_eq!(guilty(&everyone, &lie, &everyone.answers(&lie, &products)), Some(OperatorId(2)));
+    }
+}
+
+/// An answer under another wiring would be an answer to an altered proof, under masks that might repeat.
+#[test]
+fn a_claim_that_is_relayed_to_another_template_is_not_answered() {
+    let everyone = Everyone::new(Committee::Seven);
+    let (products, honest) = claim(&everyone, 0, block_of(Template::join(3)));
+    let other = everyone.blocks(block_of(Template::keep(1))).remove(3);
+    assert_eq!(other.name().bytes(), products.len());
+    assert!(other.check(&everyone.roster, &honest, &products).is_none());
+
+    let renamed = Signed { statement: Claim { block: *other.name(), ..honest.statement.clone() }, ..honest };
+    assert!(other.check(&everyone.roster, &renamed, &products).is_none());
+}
+
+#[test]
 fn every_part_of_a_proof_counts() {
     let everyone = Everyone::new(Committee::Seven);
-    let (products, honest) = claim(&everyone, 0, BLOCK);
+    let (products, honest) = claim(&everyone, 0, triples());
     for place in 0..honest.statement.steps.len() + 2 {
         let mut changed = honest.statement.clone();
         let value = changed.steps.iter_mut().chain(&mut changed.ends).nth(place).unwrap();
@@ -91,7 +118,7 @@ fn every_part_of_a_proof_counts() {
 #[test]
 fn false_answers_neither_sink_nor_frame_an_honest_prover() {
     let everyone = Everyone::new(Committee::Seven);
-    let (products, claim) = claim(&everyone, 6, BLOCK);
+    let (products, claim) = claim(&everyone, 6, triples());
     let mut answers = everyone.answers(&claim, &products);
     for cheater in [0, 1] {
         // The two agree with operators 2 and 3 on a polynomial that has another constant.
@@ -109,9 +136,9 @@ fn false_answers_neither_sink_nor_frame_an_honest_prover() {
 #[test]
 fn an_altered_or_resized_proof_is_not_answered() {
     let everyone = Everyone::new(Committee::Seven);
-    let (products, honest) = claim(&everyone, 0, BLOCK);
+    let (products, honest) = claim(&everyone, 0, triples());
     let answered = |claim: &Signed<Claim>, products: &[u8]| {
-        everyone.blocks(BLOCK)[3].check(&everyone.roster, claim, products).is_some()
+        everyone.blocks(triples())[3].check(&everyone.roster, claim, products).is_some()
     };
     assert!(answered(&honest, &products));
 
@@ -122,7 +149,7 @@ fn an_altered_or_resized_proof_is_not_answered() {
     assert!(!answered(&Signed { statement: renamed.clone(), ..honest.clone() }, &altered));
     assert!(!answered(&everyone.sign(1, renamed), &altered));
 
-    let (half, smaller) = claim(&everyone, 0, BlockName { shape: Shape::new(2, 3).unwrap(), ..BLOCK });
+    let (half, smaller) = claim(&everyone, 0, BlockName { shape: Shape::new(2, 3).unwrap(), ..triples() });
     assert!(!answered(&smaller, &half));
     let cut = Claim { products: Digest::of_bytes(&half), ..honest.statement.clone() };
     assert!(!answered(&everyone.sign(0, cut), &half));
@@ -133,7 +160,7 @@ fn an_altered_or_resized_proof_is_not_answered() {
 #[test]
 fn errors_chosen_after_the_challenges_do_not_pass() {
     let everyone = Everyone::new(Committee::Seven);
-    let name = BlockName { shape: Shape::new(1, 0).unwrap(), ..BLOCK };
+    let name = BlockName { shape: Shape::new(1, 0).unwrap(), ..triples() };
     let (products, Signed { statement: honest, .. }) = claim(&everyone, 0, name);
     let (_, equations) = Transcript::begin(&name, OperatorId(0), &honest.products);
     let weighting = Weighting::new(name.shape, &equations.bits, &[Large::ONE], &equations.digits);
@@ -153,9 +180,9 @@ fn errors_chosen_after_the_challenges_do_not_pass() {
 #[test]
 fn the_ends_are_blinded() {
     let everyone = Everyone::new(Committee::Seven);
-    let block = Block::new(&everyone.seeds[0], BLOCK);
+    let block = Block::new(&everyone.seeds[0], triples());
     let (_, claim) = block.prove();
-    let (mut transcript, equations) = Transcript::begin(&BLOCK, OperatorId(0), &claim.products);
+    let (mut transcript, equations) = Transcript::begin(&triples(), OperatorId(0), &claim.products);
     let mut challenges = steps(&claim.steps).map(|step| transcript.challenge(step));
     let mut factors = Vec::new();
     block.products_and(|group| factors.push([group.a, group.b]));
@@ -171,7 +198,7 @@ fn the_ends_are_blinded() {
 /// Two cheaters know all of a mask but one seed's part, so that part alone must be a whole, fresh element.
 #[test]
 fn one_seed_gives_masks_that_are_whole_and_differ_by_prover() {
-    let block = Everyone::new(Committee::Seven).blocks(BLOCK).remove(0);
+    let block = Everyone::new(Committee::Seven).blocks(triples()).remove(0);
     let first_seed = (0..15).map(|seed| if seed == 0 { Small::ONE } else { Small::ZERO });
     let masks = (0..3).flat_map(|prover| {
         let masks = Masks::new(&block, OperatorId(prover), first_seed.clone());
@@ -185,18 +212,14 @@ fn one_seed_gives_masks_that_are_whole_and_differ_by_prover() {
 fn one_seed_hides_all_of_the_products_but_their_constant() {
     let everyone = Everyone::new(Committee::Seven);
     let (holders, _) = everyone.seeds[0].iter().next().unwrap();
-    let (block, mut draws, mut seen) = (everyone.blocks(BLOCK).remove(0), Draws::EMPTY, BTreeSet::new());
-    for group in 0..BLOCK.shape.block_groups() {
-        block.draw(group, &mut draws);
-        let blinding = |owner| {
-            draws
-                .factors(
-                    &Weights::new([holders.weight(Committee::Seven, owner)].into_iter()),
-                    &Owner::new(owner),
-                )
-                .blinding
-        };
-        let slabs: Vec<Slab> = holders.members().map(blinding).collect();
+    let block = everyone.blocks(triples()).remove(0);
+    let view =
+        |owner| View::new(&block, Weights::new([holders.weight(Committee::Seven, owner)].into_iter()), owner);
+    let mut blindings: Vec<Vec<Slab>> = vec![Vec::new(); triples().groups()];
+    let mut views: Vec<_> = holders.members().map(view).collect();
+    block.walk(&mut views, |_, group, factors| blindings[group].push(factors.blinding));
+    let mut seen = BTreeSet::new();
+    for slabs in blindings {
         let lines: &[[u8; 64]] = bytemuck::cast_slice(&slabs);
         seen.extend(
             (0..512)
@@ -210,7 +233,7 @@ fn one_seed_hides_all_of_the_products_but_their_constant() {
 #[test]
 fn answers_to_two_claims_of_one_prover_do_not_mix() {
     let everyone = Everyone::new(Committee::Seven);
-    let (products, honest) = claim(&everyone, 0, BLOCK);
+    let (products, honest) = claim(&everyone, 0, triples());
     let mut other = honest.statement.clone();
     other.steps[0] = other.steps[0] + Large::ONE;
     let other = everyone.sign(0, other);

@@ -9,9 +9,9 @@ use crate::{
     kernel::vectorised,
     lines::{Slab, Trio},
     prf::Weights,
-    triples::{Block, Draws, Owner},
+    triples::{Block, View},
 };
-use bulkhead_primitives::{Digest, Roster, Signed};
+use bulkhead_primitives::{Digest, OperatorId, Roster, Signed};
 use std::array::from_fn;
 
 /// A claim that its prover signed, with the very products that it names, all at their exact lengths.
@@ -41,26 +41,34 @@ impl Block {
     /// This operator's answers, in order. The claims share one pass over the seeds' streams.
     pub fn answer(&self, claims: &[CheckedClaim]) -> Vec<Answer> {
         let mut checks: Vec<_> = claims.iter().map(|claim| Check::begin(self, claim)).collect();
+        let mut views: Vec<_> = claims.iter().map(|claim| self.view_of(claim.claim.prover)).collect();
         let chunk_groups = chunk_groups(self.name.shape);
         vectorised(
             #[inline(always)]
             || {
-                let mut draws = Draws::EMPTY;
-                for group in 0..self.name.shape.block_groups() {
-                    self.draw(group, &mut draws);
-                    for check in &mut checks {
-                        let factors = draws.factors(&check.weights, &check.prover);
+                self.walk(
+                    &mut views,
+                    #[inline(always)]
+                    |claim, group, factors| {
+                        let check = &mut checks[claim];
                         let place = group % chunk_groups;
-                        (check.a[place], check.b[place]) = (factors.a, factors.b);
+                        check.a[place] = factors.a;
+                        check.b[place] = factors.b;
                         check.claimed[place] = factors.blinding + check.products[group];
                         if place + 1 == chunk_groups {
                             check.absorb(group / chunk_groups);
                         }
-                    }
-                }
+                    },
+                );
             },
         );
         checks.iter().map(Check::finish).collect()
+    }
+
+    /// What turns our seeds' bits into our shares of a prover's shares.
+    fn view_of(&self, prover: OperatorId) -> View {
+        let both = self.seeds.weights(prover).zip(self.seeds.weights(self.seeds.operator()));
+        View::new(self, Weights::new(both.map(|(theirs, ours)| theirs * ours)), prover)
     }
 }
 
@@ -68,9 +76,6 @@ impl Block {
 struct Check<'a> {
     claim: &'a Claim,
     products: &'a [Slab],
-    /// What turns our seeds' bits into our shares of the prover's shares.
-    weights: Weights,
-    prover: Owner,
     masks: Masks,
     /// One for each step.
     challenges: Vec<Large>,
@@ -107,14 +112,11 @@ impl<'a> Check<'a> {
 
         // A seed that the prover lacks has no part in its values.
         let (theirs, ours) = (seeds.weights(claim.prover), seeds.weights(seeds.operator()));
-        let both = theirs.zip(ours);
-        let shared = both.clone().map(|(theirs, ours)| if theirs == Small::ZERO { theirs } else { ours });
+        let shared = theirs.zip(ours).map(|(theirs, ours)| if theirs == Small::ZERO { theirs } else { ours });
         let chunk = chunk_groups(shape);
         Self {
             claim,
             products,
-            weights: Weights::new(both.map(|(theirs, ours)| theirs * ours)),
-            prover: Owner::new(claim.prover),
             masks: Masks::new(block, claim.prover, shared),
             challenges,
             a: vec![[Slab::ZERO; 3]; chunk],

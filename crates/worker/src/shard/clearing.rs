@@ -69,6 +69,7 @@ pub async fn clear(live: &Live, from_desk: mpsc::UnboundedReceiver<Handover>, me
             seeds,
             shard: post.shard(live.window),
             shape: post.program.shape,
+            network: declared_network(&post.engine),
             prefix: codec::encode(&live.window),
         };
         Computation::start(config, Outlet { mesh: post.joint.clone(), worker: worker.clone() })
@@ -92,6 +93,14 @@ pub async fn clear(live: &Live, from_desk: mpsc::UnboundedReceiver<Handover>, me
         biased;
         never = support => never,
         computed = main => computed,
+    }
+}
+
+fn declared_network(engine: &Engine) -> bulkhead_joint::Network {
+    let network = engine.program().options.network;
+    bulkhead_joint::Network {
+        round_trip: Duration::from_micros(network.round_trip_micros.into()),
+        bytes_a_second: u64::from(network.megabits_per_second) * 125_000,
     }
 }
 

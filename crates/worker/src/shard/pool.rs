@@ -6,6 +6,7 @@
 use super::window::{LULL, Live};
 use bulkhead_host::Host;
 use bulkhead_joint::Computation;
+use bulkhead_sharing::Usage;
 use parking_lot::Mutex;
 use std::time::Duration;
 
@@ -23,13 +24,13 @@ pub async fn fill(live: &Live, computation: &Computation, bids: &Mutex<Vec<usize
         let bids = bids.lock().clone();
         let total: usize = bids.iter().sum();
         if total <= estimated + estimated / 8 {
-            return 0;
+            return Usage::default();
         }
         let (engine, stage) = (post.engine.clone(), live.window.stage);
         let auctions = post.listing(&worker.view(), live.window.round).len();
-        let ands = worker.host.compute(move || engine.estimate(stage, auctions, &bids).and_gates).await;
+        let usage = worker.host.compute(move || engine.estimate(stage, auctions, &bids).usage).await;
         estimated = total;
-        ands
+        usage
     };
 
     let ahead = async {
@@ -40,9 +41,11 @@ pub async fn fill(live: &Live, computation: &Computation, bids: &Mutex<Vec<usize
         worker.view.until(|view| post.listing(view, live.window.round).len() > 0).await;
         let usual = post.archive.usual_ands(live.window.stage);
         let (mut ands, mut reserve) = (usual / 10 * 11, Reserve::default());
+        let mut wanted = Usage::default();
         loop {
-            ands = ands.max(estimate().await / 4 * 5).min(most_ands);
-            computation.want(ands);
+            wanted.cover(&estimate().await.scaled(5, 4));
+            ands = ands.max(wanted.products()).min(most_ands);
+            computation.want(&wanted.with_products(ands));
             // The allocator has kept what the last round used.
             reserve.grow(&worker.host, ands.saturating_sub(usual / 4 * 5)).await;
             worker.host.sleep(REVIEW).await;
@@ -54,7 +57,10 @@ pub async fn fill(live: &Live, computation: &Computation, bids: &Mutex<Vec<usize
         () = ahead, if !worker.config.cold => {}
     }
     // The log now takes a while to agree, and the processors have nothing else to do.
-    computation.want(estimate().await.min(most_ands));
+    let usage = estimate().await;
+    if usage.products() > 0 {
+        computation.want(&usage.with_products(usage.products().min(most_ands)));
+    }
 }
 
 /// Memory that has been touched, and goes back to the allocator at the close for the computation to find there.

@@ -29,7 +29,7 @@ impl Merge {
         let mut lists = vec![0; segments.longest() as usize + 1];
         segments.lengths().for_each(|length| lists[length as usize] += 1);
         let prices = Prices {
-            layer: shape.ands_per_layer.min(MOST_ANDS_A_BID * bids.max(segments.rows()) as u64),
+            layer: shape.ands_per_layer().min(MOST_ANDS_A_BID * bids.max(segments.rows()) as u64),
             places: self.places as u64,
             key_bits: bits(&self.keys),
             row_bits: bits(&self.fields),

@@ -1,0 +1,155 @@
+//! ANDs of many flags, and counts of them, in as few exchanges as pays.
+
+use super::tree::Tree;
+use crate::{Circuit, Cost, Shape, Wire, gate::Gate};
+use bulkhead_sharing::Template;
+
+impl Shape {
+    /// What [`Circuit::all`] costs for so many secret flags.
+    pub fn conjunction(self, flags: usize, lanes: usize) -> Cost {
+        if self.is_wide() {
+            return Tree::cheapest(self, &vec![0; flags], lanes, |merge| Template::symmetric(merge.len()))
+                .cost;
+        }
+        let work = self.price(Template::AND, flags.saturating_sub(1) * lanes);
+        Cost { layers: flags.next_power_of_two().ilog2(), work }
+    }
+}
+
+impl Circuit {
+    /// Whether every wire is set.
+    pub fn all(&mut self, wires: &[Wire]) -> Wire {
+        let negated: Vec<_> = wires.iter().map(|wire| !wire).collect();
+        !self.any(&negated)
+    }
+
+    pub(super) fn all_wide(&mut self, wires: &[Wire]) -> Wire {
+        let (shared, public): (Vec<_>, Vec<_>) = wires.iter().cloned().partition(Wire::is_shared);
+        let lanes = shared.first().map_or(0, Wire::lanes);
+        let shape = self.shape;
+        let mut row = shared;
+        // A lone flag needs no gate, so it has no layer to share with the gate that makes it.
+        if row.len() > 1 {
+            row = self
+                .hurried(row, Template::MAX_FAN_IN, |flags| shape.price(Template::symmetric(flags), lanes));
+        }
+        row.sort_by_key(|wire| self.ready(wire));
+        let arrivals: Vec<_> = row.iter().map(|wire| self.ready(wire)).collect();
+        for merge in Tree::cheapest(shape, &arrivals, lanes, |merge| Template::symmetric(merge.len())).merges
+        {
+            let product = self.product(&row[merge.clone()]);
+            row.splice(merge, [product]);
+        }
+        row.iter().chain(&public).fold(Wire::ONE, |all, wire| self.and(&all, wire))
+    }
+
+    /// The AND of up to seven shared wires, in one gate.
+    pub(super) fn product(&mut self, wires: &[Wire]) -> Wire {
+        match wires {
+            [only] => only.clone(),
+            _ => self.apply(Template::symmetric(wires.len()), wires).remove(wires.len() - 2),
+        }
+    }
+
+    /// Shared flags whose AND is that of these, and that are ready sooner, as far as that pays.
+    ///
+    /// Where the latest flags are themselves ANDs that have not run yet, their factors can stand in for them.
+    /// The gate that takes the flags is then wider: `price` says what it costs with so many, up to `most`.
+    pub(super) fn hurried(
+        &mut self,
+        mut flags: Vec<Wire>,
+        most: usize,
+        price: impl Fn(usize) -> u64,
+    ) -> Vec<Wire> {
+        loop {
+            let latest = flags.iter().map(|flag| self.ready(flag)).max().unwrap_or(0);
+            let mut sooner = Vec::new();
+            for flag in &flags {
+                if self.ready(flag) < latest {
+                    sooner.push(flag.clone());
+                    continue;
+                }
+                match self.factors(flag) {
+                    Some(factors) => sooner.extend(factors),
+                    None => return flags,
+                }
+            }
+            if sooner.len() > most
+                || price(sooner.len()) >= price(flags.len()).saturating_add(self.shape.exchange)
+            {
+                return flags;
+            }
+            flags = sooner;
+        }
+    }
+
+    /// The shared operands of a wire that is an AND, if it has not run yet.
+    fn factors(&mut self, wire: &Wire) -> Option<Vec<Wire>> {
+        if wire.inverted {
+            return None;
+        }
+        let gate = wire.node.as_ref()?.gate().clone()?;
+        match gate {
+            Gate::And(x, y) => Some(vec![Wire::signed(x), Wire::signed(y)]),
+            Gate::Wide { call, output } if call.is_product(output) => {
+                Some(call.operands.iter().cloned().map(Wire::signed).collect())
+            }
+            Gate::Mask(shared, public) => {
+                let mut factors = self.factors(&Wire::signed(shared))?;
+                factors[0] = self.and(&factors[0], &Wire::signed(public));
+                Some(factors)
+            }
+            _ => None,
+        }
+    }
+
+    /// The elementary symmetric polynomials e₀ to eₖ of up to seven wires, in one exchange.
+    /// Every function of how many wires are set is an XOR of these.
+    pub fn symmetric(&mut self, wires: &[Wire]) -> Vec<Wire> {
+        let (shared, public): (Vec<_>, Vec<_>) = wires.iter().cloned().partition(Wire::is_shared);
+        let mut polynomials = vec![Wire::ONE];
+        if !shared.is_empty() {
+            polynomials.push(shared.iter().fold(Wire::ZERO, |sum, wire| self.xor(&sum, wire)));
+        }
+        if shared.len() > 1 {
+            polynomials.extend(self.apply(Template::symmetric(shared.len()), &shared));
+        }
+        // Taking in a public wire is local.
+        for wire in &public {
+            polynomials.push(Wire::ZERO);
+            for degree in (1..polynomials.len()).rev() {
+                let with_wire = self.and(&polynomials[degree - 1], wire);
+                polynomials[degree] = self.xor(&polynomials[degree], &with_wire);
+            }
+        }
+        polynomials
+    }
+
+    /// Whether exactly none of the wires is set, whether exactly one is, and so on: `counts` flags in all.
+    pub fn exactly(&mut self, wires: &[Wire], counts: usize) -> Vec<Wire> {
+        if counts == 1 {
+            return vec![!self.any(wires)];
+        }
+        let group = if self.shape.is_wide() { Template::MAX_FAN_IN } else { 1 };
+        if wires.len() <= group {
+            let polynomials = self.symmetric(wires);
+            // Over bits, [exactly m] = Σ C(j, m) eⱼ, and C(j, m) is odd when j has every bit of m (Lucas).
+            let exactly = |count: usize| {
+                let terms = polynomials.iter().enumerate().filter(|(degree, _)| degree & count == count);
+                terms.fold(Wire::ZERO, |sum, (_, term)| self.xor(&sum, term))
+            };
+            return (0..counts).map(exactly).collect();
+        }
+        let (front, back) = wires.split_at(wires.len() / 2);
+        let front = self.exactly(front, counts);
+        let back = self.exactly(back, counts);
+        let mut flags = vec![Wire::ZERO; counts];
+        for (count, flag) in flags.iter_mut().enumerate() {
+            for in_front in 0..=count {
+                let this_way = self.and(&front[in_front], &back[count - in_front]);
+                *flag = self.xor(flag, &this_way);
+            }
+        }
+        flags
+    }
+}

@@ -1,0 +1,58 @@
+//! How much of each template's pool a computation takes.
+
+use crate::{GROUP_BITS, Layer, Shape, Template};
+use std::collections::BTreeMap;
+
+/// Groups of gates, by template. A layer takes whole groups, so each rounds up.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Usage(BTreeMap<Template, u64>);
+
+impl Usage {
+    /// So many plain ANDs.
+    pub fn of_ands(ands: u64) -> Self {
+        Self(BTreeMap::from([(Template::AND, ands.div_ceil(GROUP_BITS as u64))]))
+    }
+
+    pub fn add_layer(&mut self, layer: &Layer) {
+        for gates in &layer.gates {
+            *self.0.entry(gates.template).or_default() += gates.groups() as u64;
+        }
+    }
+
+    /// Raises each template's count to the other's, where that is higher.
+    pub fn cover(&mut self, other: &Self) {
+        for (&template, &groups) in &other.0 {
+            let own = self.0.entry(template).or_default();
+            *own = groups.max(*own);
+        }
+    }
+
+    /// Times a fraction, rounded up.
+    pub fn scaled(&self, numerator: u64, denominator: u64) -> Self {
+        let scale = |groups: u64| groups.saturating_mul(numerator).div_ceil(denominator.max(1));
+        Self(self.0.iter().map(|(&template, &groups)| (template, scale(groups))).collect())
+    }
+
+    /// The same mix of templates, with about so many products in all.
+    pub fn with_products(&self, products: u64) -> Self {
+        self.scaled(products, self.products())
+    }
+
+    /// How many products must be prepared.
+    pub fn products(&self) -> u64 {
+        let mut products = 0u64;
+        for (template, &groups) in &self.0 {
+            products =
+                products.saturating_add(groups.saturating_mul((template.products() * GROUP_BITS) as u64));
+        }
+        products
+    }
+
+    /// How many blocks of each template that takes.
+    pub fn blocks(&self, shape: Shape) -> impl Iterator<Item = (Template, u32)> {
+        self.0.iter().map(move |(&template, &groups)| {
+            let blocks = groups.div_ceil(shape.gate_groups(template) as u64);
+            (template, u32::try_from(blocks).unwrap_or(u32::MAX))
+        })
+    }
+}
