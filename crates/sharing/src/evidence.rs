@@ -5,10 +5,13 @@
 //! an honest operator is never off it. What an operator signs is a pure function of its seeds and the log,
 //! so a restart or a lost disk explains nothing.
 //!
-//! Evidence holds only what was sent to every operator, and so to the cheater that it names.
+//! Evidence holds only what was sent to every operator, and so to the cheater that it names. Of a folded
+//! vector it also shows a part of the second halves, which every operator works out when it unfolds.
 
 use crate::{
     excerpt::Excerpt,
+    folding::{self, Unfolder},
+    lines::Slab,
     opening::{self, Vector, VectorName},
     proof::{Answer, Claim, Point},
     shape::GROUP_BYTES,
@@ -17,7 +20,7 @@ use bulkhead_primitives::{Digest, OperatorId, Roster, Shard, Signature, Signed};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
-/// At most about 16 KB, if it holds.
+/// At most about 28 KB, if it holds.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Evidence {
     accused: OperatorId,
@@ -30,7 +33,25 @@ enum Lie {
     Opening { name: VectorName, bytes: u32, group: u32, vectors: Vec<Shown> },
     /// The accused is the prover, or one who answered.
     Proof { claim: Box<Signed<Claim>>, answers: Vec<Signed<Answer>> },
+    /// The accused's fold is not the one that the witnesses' pairs of halves call for, in this group.
+    Fold {
+        name: VectorName,
+        bytes: u32,
+        group: u32,
+        witnesses: Vec<(ShownFold, Excerpt)>,
+        fold: Box<ShownFold>,
+    },
 }
+
+/// A part of a fold, and the hash of the second half that was signed with it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+struct ShownFold {
+    fold: Shown,
+    second_half: Digest,
+}
+
+/// A folded message with its sender's signature, and the second half whose hash it holds.
+pub(crate) type FoldWitness<'a> = (Signed<Vector>, &'a [u8], Vec<Slab>);
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 struct Shown {
@@ -38,6 +59,31 @@ struct Shown {
     hash: Digest,
     signature: Signature,
     excerpt: Excerpt,
+}
+
+impl ShownFold {
+    fn new(signed: &Signed<Vector>, message: &[u8], part: Range<usize>) -> Option<Self> {
+        let (second_half, fold) = folding::split(message)?;
+        fold.get(part.clone())?;
+        let excerpt = Excerpt::new(fold, part);
+        let fold = Shown {
+            sender: signed.signer,
+            hash: signed.statement.hash,
+            signature: signed.signature,
+            excerpt,
+        };
+        Some(Self { fold, second_half })
+    }
+
+    /// That part of the fold, if its sender truly signed it under this name.
+    fn read(&self, roster: &Roster, name: VectorName, bytes: u32, part: Range<usize>) -> Option<&[u8]> {
+        let Shown { sender, hash, signature, ref excerpt } = self.fold;
+        let statement = Vector { name, bytes, hash, second_half: Some(self.second_half) };
+        if !(Signed { statement, signer: sender, signature }).verify(roster) {
+            return None;
+        }
+        excerpt.read(bytes as usize, &hash, part)
+    }
 }
 
 fn bytes_of_group(group: u32) -> Option<Range<usize>> {
@@ -54,7 +100,7 @@ impl Evidence {
     /// Where the lie was told.
     pub fn shard(&self) -> Shard {
         match &self.lie {
-            Lie::Opening { name, .. } => name.shard,
+            Lie::Opening { name, .. } | Lie::Fold { name, .. } => name.shard,
             Lie::Proof { claim, .. } => claim.statement.block.shard,
         }
     }
@@ -66,6 +112,9 @@ impl Evidence {
                 self.check_opening(roster, name, *bytes, *group, vectors)?
             }
             Lie::Proof { claim, answers } => self.check_proof(roster, claim, answers),
+            Lie::Fold { name, bytes, group, witnesses, fold } => {
+                self.check_fold(roster, *name, *bytes, *group, witnesses, fold)?
+            }
         };
         holds.then_some(self.accused)
     }
@@ -84,7 +133,8 @@ impl Evidence {
         }
         let mut points = Vec::new();
         for &Shown { sender, hash, signature, ref excerpt } in vectors {
-            let signed = Signed { statement: Vector { name: *name, bytes, hash }, signer: sender, signature };
+            let statement = Vector { name: *name, bytes, hash, second_half: None };
+            let signed = Signed { statement, signer: sender, signature };
             let fresh = points.iter().all(|&(other, _)| other != sender);
             (fresh && signed.verify(roster)).then_some(())?;
             points.push((sender, excerpt.read(bytes as usize, &hash, bytes_of_group(group)?)?));
@@ -92,6 +142,42 @@ impl Evidence {
         let accused = points.pop()?;
         opening::open(committee, &points)?;
         Some(accused.0 == self.accused && opening::first_lie(committee, &points, accused).is_some())
+    }
+
+    fn check_fold(
+        &self,
+        roster: &Roster,
+        name: VectorName,
+        bytes: u32,
+        group: u32,
+        witnesses: &[(ShownFold, Excerpt)],
+        accused: &ShownFold,
+    ) -> Option<bool> {
+        let committee = roster.committee();
+        if witnesses.len() != committee.quorum() || accused.fold.sender != self.accused {
+            return None;
+        }
+        let part = bytes_of_group(group)?;
+        let mut folds = Vec::new();
+        let mut pairs = Vec::new();
+        for (shown, second_half) in witnesses {
+            let sender = shown.fold.sender;
+            if sender == self.accused {
+                return None;
+            }
+            let fold = shown.read(roster, name, bytes, part.clone())?;
+            let second =
+                bytemuck::cast_slice(second_half.read(bytes as usize, &shown.second_half, part.clone())?);
+            let first = folding::add_second_half(committee, sender, bytemuck::cast_slice(fold), second);
+            folds.push((sender, fold));
+            pairs.push((sender, [&first, second].concat()));
+        }
+        // Any five folds fit some polynomial. Only distinct witnesses whose two halves both agree make it the true one.
+        let pairs: Vec<_> =
+            pairs.iter().map(|(sender, pair)| (*sender, bytemuck::cast_slice(pair))).collect();
+        opening::open(committee, &pairs)?;
+        let lie = (self.accused, accused.read(roster, name, bytes, part)?);
+        Some(opening::first_off(committee, 2 * committee.faults(), &folds, lie).is_some())
     }
 
     fn check_proof(&self, roster: &Roster, claim: &Signed<Claim>, answers: &[Signed<Answer>]) -> bool {
@@ -137,6 +223,53 @@ impl Evidence {
         let evidence =
             Self { accused: accused.0, lie: Lie::Opening { name, bytes: length as u32, group, vectors } };
         evidence.check(roster).map(|_| evidence)
+    }
+
+    /// The same for a folded vector. `others` must include the message that we sent, and `own` is what we kept of it.
+    ///
+    /// A wrong hash alone gives none: to show that it is wrong would take whole vectors.
+    pub fn of_fold<'a>(
+        roster: &Roster,
+        name: VectorName,
+        own: &Unfolder,
+        accused: (OperatorId, Signature, &'a [u8]),
+        others: impl IntoIterator<Item = (OperatorId, Signature, &'a [u8])>,
+    ) -> Option<Self> {
+        let verified = |(signer, signature, message): (OperatorId, Signature, &'a [u8])| {
+            let signed = Signed { statement: Vector::of(name, message), signer, signature };
+            signed.verify(roster).then_some((signed, message))
+        };
+        let lie = verified(accused)?;
+        let signed: Vec<_> = others.into_iter().filter_map(verified).collect();
+        let messages: Vec<_> = signed.iter().map(|(signed, message)| (signed.signer, *message)).collect();
+
+        let mut witnesses = Vec::new();
+        for (witness, second_half) in own.witnesses(&messages)? {
+            let (signed, message) = signed.iter().find(|(signed, _)| signed.signer == witness)?;
+            witnesses.push((signed.clone(), *message, second_half));
+        }
+        let right: Vec<_> = witnesses.iter().map(|(signed, message, _)| (signed.signer, *message)).collect();
+        let group = folding::first_lie(roster.committee(), &right, (accused.0, accused.2))?;
+        let evidence = Self::assemble_fold(lie, witnesses, group as u32)?;
+        evidence.check(roster)?;
+        Some(evidence)
+    }
+
+    /// It checks nothing.
+    pub(crate) fn assemble_fold(
+        (signed, message): (Signed<Vector>, &[u8]),
+        witnesses: Vec<FoldWitness>,
+        group: u32,
+    ) -> Option<Self> {
+        let part = bytes_of_group(group)?;
+        let fold = Box::new(ShownFold::new(&signed, message, part.clone())?);
+        let mut shown = Vec::new();
+        for (signed, message, second_half) in witnesses {
+            let fold = ShownFold::new(&signed, message, part.clone())?;
+            shown.push((fold, Excerpt::new(bytemuck::cast_slice(&second_half), part.clone())));
+        }
+        let Vector { name, bytes, .. } = signed.statement;
+        Some(Self { accused: signed.signer, lie: Lie::Fold { name, bytes, group, witnesses: shown, fold } })
     }
 
     /// Evidence against one of the `wanted` operators, if this claim and its answers hold any. The answers'

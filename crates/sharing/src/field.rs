@@ -23,6 +23,10 @@ impl Small {
         Self([0, 1, 5, 6, 7, 2, 3, 4][usize::from(self.0)])
     }
 
+    pub fn power(self, exponent: usize) -> Self {
+        (0..exponent).fold(Self::ONE, |product, _| product * self)
+    }
+
     pub fn bit(self, plane: usize) -> bool {
         self.0 >> plane & 1 == 1
     }
@@ -35,6 +39,25 @@ impl Small {
     /// What to multiply a polynomial's values at `points` by, to get its value at `self`.
     pub fn weights(self, points: impl Iterator<Item = Self> + Clone) -> impl Iterator<Item = Self> {
         points.clone().map(move |one| self.lagrange(one, points.clone().filter(|&point| point != one)))
+    }
+
+    /// What to multiply a polynomial's values at `points` by, to get its coefficient of this power.
+    pub fn coefficient_weights(power: usize, points: &[Self]) -> Vec<Self> {
+        let weight = |&one: &Self| {
+            // The least polynomial that is 1 at `one` and 0 at the other points, lowest coefficient first.
+            let mut basis = vec![Self::ONE];
+            for &zero in points.iter().filter(|&&point| point != one) {
+                let scale = (one + zero).inverse();
+                let mut product = vec![Self::ZERO; basis.len() + 1];
+                for (place, &coefficient) in basis.iter().enumerate() {
+                    product[place] = product[place] + coefficient * zero * scale;
+                    product[place + 1] = coefficient * scale;
+                }
+                basis = product;
+            }
+            basis[power]
+        };
+        points.iter().map(weight).collect()
     }
 }
 

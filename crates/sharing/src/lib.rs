@@ -12,6 +12,7 @@
 //! | [`triples`] | the prepared products that a gate consumes, and the gate itself |
 //! | [`proof`] | how an operator shows that its part of a block of triples is right |
 //! | [`opening`] | revealing bits although some senders lie |
+//! | [`folding`] | the same from half the bytes |
 //! | `evidence` | signed lies that anyone can check |
 //!
 //! Two invariants hold throughout. Every share is a pure function of the seeds and of public values, so a
@@ -31,6 +32,7 @@ mod excerpt;
 mod field;
 #[cfg(test)]
 mod fixture;
+pub mod folding;
 mod joint;
 mod kernel;
 mod label;

@@ -8,6 +8,7 @@
 use crate::{
     GROUP_WORDS, Shares,
     field::{Small, subsets},
+    folding,
     kernel::{slab_dot, vectorised},
     lines::Slab,
     shape::GROUP_BYTES,
@@ -34,6 +35,8 @@ pub struct Vector {
     pub bytes: u32,
     /// Plain BLAKE3, whose own tree lets evidence show a part of the vector.
     pub hash: Digest,
+    /// The hash of the second half, if the vector was folded. `bytes` and `hash` are then those of the fold.
+    pub second_half: Option<Digest>,
 }
 
 impl Statement for Vector {
@@ -41,8 +44,13 @@ impl Statement for Vector {
 }
 
 impl Vector {
-    pub fn of(name: VectorName, shares: &[u8]) -> Self {
-        Self { name, bytes: shares.len() as u32, hash: Digest::of_bytes(shares) }
+    /// The statement about a whole vector, or about a folded one's message.
+    pub fn of(name: VectorName, message: &[u8]) -> Self {
+        let (second_half, shares) = match folding::split(message) {
+            Some((second_half, fold)) => (Some(second_half), fold),
+            None => (None, message),
+        };
+        Self { name, bytes: shares.len() as u32, hash: Digest::of_bytes(shares), second_half }
     }
 }
 
@@ -53,6 +61,10 @@ pub struct Opened {
 }
 
 impl Opened {
+    pub(crate) fn new(slabs: Vec<Slab>, agreeing: Vec<OperatorId>) -> Self {
+        Self { slabs, agreeing }
+    }
+
     pub(crate) fn slabs(&self) -> &[Slab] {
         &self.slabs
     }
@@ -99,12 +111,22 @@ pub fn first_lie(
     right: &[(OperatorId, &[u8])],
     vector: (OperatorId, &[u8]),
 ) -> Option<usize> {
-    let base = &right[..committee.witnesses()];
+    first_off(committee, committee.faults(), right, vector)
+}
+
+/// The same for a polynomial of any degree.
+pub(crate) fn first_off(
+    committee: Committee,
+    degree: usize,
+    right: &[(OperatorId, &[u8])],
+    vector: (OperatorId, &[u8]),
+) -> Option<usize> {
+    let base = &right[..=degree];
     let points = well_formed(committee, &[base, &[vector]].concat());
     if points.len() <= base.len() {
         return Some(0);
     }
-    let polynomial = Polynomial::through(&points, committee.faults());
+    let polynomial = Polynomial::through(&points, degree);
     vectorised(
         #[inline(always)]
         || {
