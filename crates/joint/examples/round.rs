@@ -3,7 +3,7 @@
 //!     cargo run --release -p bulkhead-joint --example round -- --help
 
 use bulkhead_host::{Event, Host, Limits, LinkKind, Mesh, Runtime, Task, Threads};
-use bulkhead_joint::{Computation, Config, MAX_FRAME_BYTES, Sink, Stream};
+use bulkhead_joint::{Computation, Config, MAX_FRAME_BYTES, Network, Sink, Stream};
 use bulkhead_primitives::{Committee, Digest, OperatorId, Roster, SecretKey, Window, codec};
 use bulkhead_sharing::{Evidence, Joint, PadBook, Seeds, Shape};
 use bytes::Bytes;
@@ -39,6 +39,9 @@ struct Arguments {
     /// Make no triples ahead.
     #[arg(long)]
     cold: bool,
+    /// The rate that is declared, in Mbit/s. Below 10,000 vectors are folded. It slows no link.
+    #[arg(long, default_value_t = 10_000)]
+    declared_rate: u64,
     /// Each operator's heavy threads.
     #[arg(long, default_value_t = 4)]
     heavy: usize,
@@ -99,7 +102,7 @@ impl Operator {
         Ok(Self { host, key, seeds: Arc::new(seeds), mesh, address, current, _tasks: [accept, deliver] })
     }
 
-    fn begin(&self, roster: &Roster, shape: Shape, round: u64) -> Arc<Computation> {
+    fn begin(&self, roster: &Roster, shape: Shape, network: Network, round: u64) -> Arc<Computation> {
         let config = Config {
             host: self.host.clone(),
             roster: roster.clone(),
@@ -107,7 +110,7 @@ impl Operator {
             seeds: self.seeds.clone(),
             shard: Window { round, ..Window::first(0) }.shard(0),
             shape,
-            network: bulkhead_joint::Network::LOCAL,
+            network,
             prefix: Bytes::copy_from_slice(&round.to_le_bytes()),
         };
         let computation = Arc::new(Computation::start(config, Outlet(self.mesh.clone())));
@@ -170,8 +173,9 @@ async fn round(
     let words =
         (arguments.millions * 1_000_000 / 64 / arguments.layers / u64::from(arguments.streams)).max(1);
     let ands = 64 * words.next_multiple_of(24) * arguments.layers * u64::from(arguments.streams);
+    let network = Network { bytes_a_second: arguments.declared_rate * 125_000, ..Network::LOCAL };
     let computations: Vec<_> =
-        operators.iter().map(|operator| operator.begin(roster, shape, round)).collect();
+        operators.iter().map(|operator| operator.begin(roster, shape, network, round)).collect();
     let pause = |millis| operators[0].host.sleep(Duration::from_millis(millis));
     pause(50).await;
 

@@ -37,6 +37,8 @@ struct Peer {
     named: bool,
     /// How many of its vectors were wrong, signed or not.
     lies: u32,
+    /// It has spoilt an attempt to unfold, perhaps with a wrong hash, which proves nothing to anyone else.
+    suspect: bool,
     credit_bytes: u64,
     credited_at: Time,
 }
@@ -138,7 +140,11 @@ impl Context {
 
     pub fn is_suspect(&self, operator: OperatorId) -> bool {
         let peer = &self.peers.lock()[operator];
-        peer.named || peer.lies > 0
+        peer.named || peer.suspect || peer.lies > 0
+    }
+
+    pub fn suspect(&self, operator: OperatorId) {
+        self.peers.lock()[operator].suspect = true;
     }
 
     /// Returns how many there have been.

@@ -2,7 +2,10 @@
 
 use crate::{context::Context, each::Each, overdue::Overdue, wire::Message};
 use bulkhead_primitives::{OperatorId, Signature};
-use bulkhead_sharing::opening::VectorName;
+use bulkhead_sharing::{
+    folding::Unfolder,
+    opening::{self, Opened, VectorName},
+};
 use bytes::Bytes;
 use std::collections::{BTreeMap, VecDeque};
 
@@ -20,7 +23,37 @@ const AUDIT_LAG: usize = 8;
 pub struct Received {
     pub sender: OperatorId,
     pub signature: Signature,
+    /// A whole vector, or a folded one's message.
     pub shares: Bytes,
+}
+
+/// A vector that we have sent.
+pub struct Own {
+    pub name: VectorName,
+    pub vector: Received,
+    /// Present if it was folded.
+    pub unfolder: Option<Unfolder>,
+}
+
+impl Own {
+    /// The value, if enough of these peers agree with us. Earlier ones are tried first.
+    pub fn open(&mut self, context: &Context, peers: &[Received]) -> Option<Opened> {
+        let points: Vec<_> = peers.iter().map(Received::point).collect();
+        let Some(unfolder) = &mut self.unfolder else {
+            return opening::open(context.committee, &[&[self.vector.point()], &points[..]].concat());
+        };
+        let opened = unfolder.open(&points)?;
+        // Each set that fails costs a pass and a hash, so whoever spoilt one goes last from the very next opening.
+        if unfolder.failures() > 0 {
+            let (right, mut unused): (Vec<_>, Vec<_>) =
+                points.into_iter().partition(|(sender, _)| opened.agreeing().contains(sender));
+            unused.retain(|(sender, _)| !context.is_suspect(*sender));
+            for liar in unfolder.liars(&right, &unused) {
+                context.suspect(liar);
+            }
+        }
+        Some(opened)
+    }
 }
 
 /// An opening whose value is known.
@@ -29,6 +62,8 @@ pub struct Settled {
     /// The senders whose vectors gave the value.
     pub right: Vec<OperatorId>,
     pub vectors: Vec<Received>,
+    /// Present if they were folded.
+    pub unfolder: Option<Unfolder>,
 }
 
 #[derive(Default)]
@@ -146,8 +181,8 @@ impl Exchange {
     }
 
     /// Moves on from the next opening. Our own vector was among the `right` ones.
-    pub fn settle(&mut self, context: &Context, name: VectorName, own: Received, right: Vec<OperatorId>) {
-        let mut vectors = vec![own];
+    pub fn settle(&mut self, context: &Context, own: Own, right: Vec<OperatorId>) {
+        let mut vectors = vec![own.vector];
         for peer in context.peers() {
             let peer = &mut self.peers[peer];
             if let Some(vector) = peer.ahead.remove(&self.next) {
@@ -155,7 +190,7 @@ impl Exchange {
                 vectors.push(vector);
             }
         }
-        self.settled.push_back(Settled { name, right, vectors });
+        self.settled.push_back(Settled { name: own.name, right, vectors, unfolder: own.unfolder });
         (self.next, self.waiting) = (self.next + 1, None);
     }
 

@@ -62,7 +62,8 @@ pub struct Config {
     pub prefix: Bytes,
 }
 
-/// The links between operators, as the deployment declares them. It sets paces and timers, and decides no value.
+/// The links between operators, as the deployment declares them. It sets paces, timers and the form of
+/// vectors, and decides no value. All operators must be given the same.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Network {
     pub round_trip: Duration,
@@ -73,6 +74,11 @@ pub struct Network {
 impl Network {
     /// One machine, or one data centre.
     pub const LOCAL: Self = Self { round_trip: Duration::from_millis(1), bytes_a_second: 1_250_000_000 };
+
+    /// Folding halves the bytes of an opening and costs some arithmetic, which only a slower link repays.
+    fn is_worth_folding(self) -> bool {
+        self.bytes_a_second < Self::LOCAL.bytes_a_second
+    }
 }
 
 /// Where a computation's output goes. Neither method may block, or call back into the computation.

@@ -3,13 +3,14 @@
 use crate::{
     Shared,
     audit::audit,
-    exchange::{Received, WINDOW},
+    exchange::{Own, Received, WINDOW},
     wire::{Message, Series},
 };
 use bulkhead_primitives::{AuctionId, Digest, Party};
 use bulkhead_sharing::{
     Carry, CarryPads, GROUP_BITS, Gates, Joint, Layer, Outcome, PadBook, RandomBits, Rows, Shares, Template,
     Usage,
+    folding::Unfolder,
     opening::{self, Opened, Vector, VectorName},
     triples::{Block, Corrections, Span},
 };
@@ -27,7 +28,7 @@ pub struct Stream {
     /// Of the next vector to be sent.
     name: VectorName,
     /// Our vectors that are not opened yet.
-    in_flight: VecDeque<(VectorName, Received)>,
+    in_flight: VecDeque<Own>,
     /// For each template, where its next gate takes its products from.
     cursors: BTreeMap<Template, Cursor>,
     /// For each template, the corrections of the block that was used last, and that block's index.
@@ -195,19 +196,27 @@ impl Stream {
     }
 
     fn send(&mut self, fill: impl FnOnce(&mut Vec<u8>)) {
-        let (context, name, mut shares) = (&self.shared.context, self.name, Vec::new());
+        let context = &self.shared.context;
+        let name = self.name;
+        let mut shares = Vec::new();
         fill(&mut shares);
-        let (signature, length) = (context.sign(Vector::of(name, &shares)).signature, shares.len());
+        // The form follows from the log and the length, so all operators choose alike, in every life.
+        let mut unfolder = None;
+        if context.network.is_worth_folding() && shares.len() > GROUP_BITS / 8 {
+            shares = unfolder.insert(Unfolder::new(context.committee, context.me, &shares)).message();
+        }
+        let signature = context.sign(Vector::of(name, &shares)).signature;
+        let length = shares.len();
         let frame = context.broadcast(&Message::Vector { name, signature, shares: Bytes::from(shares) });
-        let own = Received { sender: context.me, signature, shares: frame.slice(frame.len() - length..) };
+        let vector = Received { sender: context.me, signature, shares: frame.slice(frame.len() - length..) };
         self.shared.channel(self.number).exchange.lock().note_sent(frame);
-        self.in_flight.push_back((name, own));
+        self.in_flight.push_back(Own { name, vector, unfolder });
         self.name.index += 1;
     }
 
     /// The value of the oldest vector in flight.
     async fn receive(&mut self) -> Opened {
-        let (name, own) = self.in_flight.pop_front().expect("a vector is sent before it is opened");
+        let mut own = self.in_flight.pop_front().expect("a vector is sent before it is opened");
         let (context, channel) = (&self.shared.context, self.shared.channel(self.number));
         // Our own vector has only just left, so this is the moment when there is time to spare.
         let due = channel.exchange.lock().due_for_audit();
@@ -218,9 +227,8 @@ impl Stream {
             if vectors.len() > tried {
                 tried = vectors.len();
                 vectors.sort_by_cached_key(|vector| context.is_suspect(vector.sender));
-                let points: Vec<_> = [&own].into_iter().chain(&vectors).map(Received::point).collect();
-                if let Some(opened) = opening::open(context.committee, &points) {
-                    channel.exchange.lock().settle(context, name, own, opened.agreeing().to_vec());
+                if let Some(opened) = own.open(context, &vectors) {
+                    channel.exchange.lock().settle(context, own, opened.agreeing().to_vec());
                     return opened;
                 }
             }

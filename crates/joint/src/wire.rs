@@ -41,8 +41,8 @@ pub enum Message {
         index: u32,
         part: Part,
     },
-    /// Shares to be opened. The signature is on their [`Vector`](bulkhead_sharing::opening::Vector), and is
-    /// verified only if they turn out to be wrong.
+    /// Shares to be opened, whole or [folded](bulkhead_sharing::folding). The signature is on their
+    /// [`Vector`](bulkhead_sharing::opening::Vector), and is verified only if they turn out to be wrong.
     Vector {
         name: VectorName,
         signature: Signature,

@@ -1,8 +1,9 @@
 //! Times each kernel on one core: `cargo run --release -p bulkhead-sharing --example kernels [doublings]`.
 
-use bulkhead_primitives::{Committee, Digest, Party, Roster, SecretKey, Signed, Window};
+use bulkhead_primitives::{Committee, Digest, OperatorId, Party, Roster, SecretKey, Signed, Window};
 use bulkhead_sharing::{
     BlockName, Cpu, GROUP_WORDS, Rows, Seeds, Shape, Shares, Template,
+    folding::Unfolder,
     opening::{self},
     triples::{Block, Corrections, Span},
 };
@@ -64,10 +65,22 @@ fn triples(seeds: &[Arc<Seeds>], shape: Shape, template: Template) -> Option<()>
     time("gate: masking", ands, || blocks[0].mask(&span, &inputs, &mut Vec::new()));
     time("gate: hashing", ands, || Digest::of_bytes(vectors[0].1));
     time("gate: opening", ands, || opening::open(committee, &vectors));
+    folding(committee, &vectors, ands);
     time("gate: multiplying", ands, || {
         blocks[0].evaluate(&span, (&opened, 0), &corrections, &inputs, &mut outputs)
     });
     Some(())
+}
+
+fn folding(committee: Committee, vectors: &[(OperatorId, &[u8])], ands: u64) {
+    let fold = |at: usize| Unfolder::new(committee, vectors[at].0, vectors[at].1);
+    let mut messages: Vec<_> = (0..vectors.len()).map(|at| fold(at).message()).collect();
+    time("gate: folding", ands, || fold(0).message());
+    for what in ["gate: folding and unfolding", "gate: folding, and a set that fails"] {
+        let peers: Vec<_> = committee.operators().zip(messages.iter().map(Vec::as_slice)).collect();
+        time(what, ands, || fold(0).open(&peers));
+        messages[1][100] ^= 1;
+    }
 }
 
 fn sheets(seeds: &Seeds) {

@@ -113,6 +113,9 @@ impl Unfolder {
 
     /// Those of `others` whose fold or hash is wrong, given the 2t peers with whom the value was opened.
     pub fn liars(&self, right: &[(OperatorId, &[u8])], others: &[(OperatorId, &[u8])]) -> Vec<OperatorId> {
+        if others.is_empty() {
+            return Vec::new();
+        }
         let right = self.well_formed(right);
         let halves = self.second_halves(&right);
         let is_true = |other: &(OperatorId, &[u8])| {

@@ -2,7 +2,7 @@
 
 use bulkhead_host::{Host, Rng, Task};
 use bulkhead_joint::{
-    Computation, Config, Sink, Stream,
+    Computation, Config, Network, Sink, Stream,
     wire::{Message, Part},
 };
 use bulkhead_primitives::{
@@ -23,6 +23,9 @@ use std::{
 pub const SHARD: Shard = Shard { window: Window { deployment: 0, round: 0, stage: 0 }, index: 0 };
 /// The widths of the circuit's layers, in words. Some span many blocks, and some fill no group.
 const LAYERS: [usize; 12] = [1, 700, 25, 0, 2000, 24, 3, 97, 5, 1, 300, 8];
+
+/// A network on which vectors are folded.
+pub const DISTANT: Network = Network { round_trip: Duration::from_millis(60), bytes_a_second: 125_000_000 };
 
 pub fn shape() -> Shape {
     Shape::new(2, 2).unwrap()
@@ -47,6 +50,7 @@ struct Inner {
     running: Mutex<BTreeMap<u8, Arc<Computation>>>,
     tamper: Mutex<Tamper>,
     stormy: Mutex<Option<Rng>>,
+    network: Mutex<Network>,
     sent: Mutex<Vec<(u8, u8, Message)>>,
     accused: Mutex<BTreeSet<u8>>,
 }
@@ -85,6 +89,7 @@ pub fn simulate<F: Future>(
             running: Mutex::default(),
             tamper: Mutex::new(Box::new(|_, _, _, message| Some(message))),
             stormy: Mutex::default(),
+            network: Mutex::new(Network::LOCAL),
             sent: Mutex::default(),
             accused: Mutex::default(),
         }));
@@ -95,6 +100,11 @@ pub fn simulate<F: Future>(
 impl Cluster {
     pub fn tamper(&self, tamper: impl FnMut(&Cluster, u8, u8, Message) -> Option<Message> + Send + 'static) {
         *self.0.tamper.lock() = Box::new(tamper);
+    }
+
+    /// Tells the operators that start from now on what their network is. It changes no link.
+    pub fn declare(&self, network: Network) {
+        *self.0.network.lock() = network;
     }
 
     /// From now on a fifth of all frames are lost, and others repeated or held for up to a second.
@@ -135,7 +145,7 @@ impl Cluster {
                 seeds: self.0.seeds[usize::from(operator)].clone(),
                 shard: SHARD,
                 shape: shape(),
-                network: bulkhead_joint::Network::LOCAL,
+                network: *self.0.network.lock(),
                 prefix: Bytes::from_static(b"prefix"),
             };
             let computation = Arc::new(Computation::start(config, Outlet(self.clone(), operator)));

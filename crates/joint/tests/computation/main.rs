@@ -5,6 +5,7 @@
 mod cheaters;
 mod cluster;
 mod faults;
+mod folded;
 mod limits;
 mod masks;
 

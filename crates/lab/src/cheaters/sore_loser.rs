@@ -8,7 +8,10 @@ use bulkhead_control::message::Message as Control;
 use bulkhead_joint::wire::Message as Joint;
 use bulkhead_primitives::{OperatorId, Window};
 use bulkhead_protocol::bidder::Reply;
-use bulkhead_sharing::opening::{self, VectorName};
+use bulkhead_sharing::{
+    folding,
+    opening::{self, VectorName},
+};
 use bulkhead_worker::wire::Note;
 use bytes::Bytes;
 use std::collections::BTreeSet;
@@ -34,7 +37,10 @@ impl Meddler for SoreLoser {
             let (known, vectors) = self.opening.get_or_insert((*name, Vec::new()));
             vectors.extend((known == name).then(|| (*sender, shares.clone())));
             let points: Vec<_> = vectors.iter().map(|(sender, shares)| (*sender, &shares[..])).collect();
-            let first = opening::open(ledger.roster().committee(), &points).and_then(|it| it.words().next());
+            let committee = ledger.roster().committee();
+            let opened =
+                opening::open(committee, &points).or_else(|| folding::first_half(committee, &points));
+            let first = opened.and_then(|it| it.words().next());
             if first.is_some_and(|word| word % DISLIKED_OPENINGS == 0) {
                 insider.confess("walked away from what it saw");
                 self.abandoned.insert(known.shard.window);
