@@ -100,5 +100,6 @@ If you read only five, read 01, 21, 33, 40 and 71.
 | [119](119-a-model-that-runs-the-real-intake.md) | A model that runs the real intake |
 | [115](115-no-round-is-too-large.md) | No round is too large |
 | [122](122-attacking-the-compilers-mends.md) | Attacking the compiler's mends |
+| [134](134-one-hop-to-the-bidder.md) | One hop from computed to verified |
 | [136](136-a-lab-where-everyone-is-apart.md) | A lab where everyone is apart |
 | [137](137-forecasting-the-wait.md) | Forecasting the wait |

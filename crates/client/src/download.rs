@@ -144,11 +144,11 @@ impl Attempt {
             if let Some(excerpt) = self.fetch().await {
                 let shown = excerpt.results.iter().map(|result| &result.auction);
                 let is_as_asked =
-                    excerpt.publication.cleared.shard == self.shard && shown.eq(&self.page.auctions);
-                let valid = is_as_asked && self.opener.verify(&excerpt)?;
+                    excerpt.attestation.cleared.shard == self.shard && shown.eq(&self.page.auctions);
+                let valid = is_as_asked && self.opener.verify(&excerpt);
                 self.opener.report(self.operator, &excerpt, valid);
                 if valid {
-                    return Ok((excerpt.publication.cleared, self.opener.open_all(excerpt.results).await?));
+                    return Ok((excerpt.attestation.cleared, self.opener.open_all(excerpt.results).await?));
                 }
             }
             // It may be honest, and have restarted between two pieces.

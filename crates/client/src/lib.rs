@@ -15,6 +15,7 @@ mod courier;
 mod diary;
 mod download;
 mod facts;
+mod head_votes;
 mod line;
 mod moves;
 mod observer;

@@ -1,10 +1,10 @@
 //! Checking results against their window's certified head, and decrypting them.
 
-use crate::{Client, Ending, Error, Opened, courier::Command, observer::Event};
+use crate::{Client, Ending, Error, Opened, courier::Command, head_votes::HeadVotes, observer::Event};
 use bulkhead_engine::Seat;
 use bulkhead_host::Task;
 use bulkhead_primitives::{Certificate, Epoch, OperatorId, Outcome, Window};
-use bulkhead_protocol::results::{AuctionResult, Excerpt, Head};
+use bulkhead_protocol::results::{AuctionResult, Excerpt, Head, SignedHead};
 use bulkhead_sharing::{PadKeys, envelope};
 use futures::{
     FutureExt,
@@ -12,6 +12,7 @@ use futures::{
 };
 use parking_lot::Mutex;
 use std::sync::Arc;
+use tokio::sync::Notify;
 
 /// So many results are opened by one heavy task. Fewer are opened on the spot.
 const CHUNK: usize = 128;
@@ -23,42 +24,65 @@ pub(crate) struct Opener {
     epoch: Epoch,
     /// They are fetched at once, but only a private output waits for them.
     pad_keys: Shared<Task<Option<Arc<PadKeys>>>>,
-    /// The head whose signatures have been checked.
-    head: Mutex<Option<Certificate<Head>>>,
+    /// From the answers about all of the window's shards.
+    votes: Mutex<HeadVotes>,
+    certified: Notify,
 }
 
 impl Opener {
     pub fn new(client: Client, window: Window, epoch: Epoch) -> Self {
         let asker = client.clone();
         let pad_keys = client.0.host.spawn(async move { asker.pad_keys(epoch).await }).shared();
-        Self { client, window, epoch, pad_keys, head: Mutex::new(None) }
-    }
-
-    pub fn head(&self) -> Option<Certificate<Head>> {
-        self.head.lock().clone()
-    }
-
-    pub fn verify(&self, excerpt: &Excerpt) -> Result<bool, Error> {
-        let shown = &excerpt.publication.head;
-        let mut known = self.head.lock();
-        if known.as_ref().is_none_or(|head| head.statement != shown.statement) {
-            if shown.statement.window != self.window || !shown.verify(self.client.roster()) {
-                return Ok(false);
-            }
-            if known.replace(shown.clone()).is_some() {
-                return Err(Error::Fork(self.window));
-            }
-            self.client.0.courier.send(Command::Published(self.window)).ok();
+        Self {
+            client,
+            window,
+            epoch,
+            pad_keys,
+            votes: Mutex::new(HeadVotes::new(window)),
+            certified: Notify::new(),
         }
-        drop(known);
-        Ok(excerpt.is_covered(self.client.program().shards))
+    }
+
+    /// `None` until a quorum has signed one.
+    pub fn head(&self) -> Option<Certificate<Head>> {
+        self.votes.lock().certificate().cloned()
+    }
+
+    /// Waits until there is a [head](Self::head).
+    pub async fn certified(&self) {
+        let certified = self.certified.notified();
+        if self.head().is_none() {
+            certified.await;
+        }
+    }
+
+    /// Counts the signatures that an operator shows.
+    pub fn count(&self, operator: OperatorId, shown: &SignedHead) -> Result<(), Error> {
+        let completes_quorum = self.votes.lock().count(operator, shown, self.client.roster())?;
+        if completes_quorum {
+            self.client.0.courier.send(Command::Published(self.window)).ok();
+            self.certified.notify_waiters();
+        }
+        Ok(())
+    }
+
+    pub fn is_certified(&self, head: &Head) -> bool {
+        self.votes.lock().certificate().is_some_and(|certificate| certificate.statement == *head)
+    }
+
+    /// Whether the certified head covers these results. Their own signatures play no part.
+    pub fn verify(&self, excerpt: &Excerpt) -> bool {
+        if !self.is_certified(&excerpt.attestation.head.statement) {
+            return false;
+        }
+        excerpt.is_covered(self.client.program().shards)
     }
 
     pub fn report(&self, operator: OperatorId, excerpt: &Excerpt, valid: bool) {
         self.client.0.reporter.report(|| Event::Excerpt {
             operator,
-            shard: excerpt.publication.cleared.shard,
-            head: excerpt.publication.head.statement.link(),
+            shard: excerpt.attestation.cleared.shard,
+            head: excerpt.attestation.head.statement.link(),
             results: excerpt.results.len(),
             valid,
         });

@@ -1,9 +1,11 @@
 //! Fetching, verifying and decrypting results.
 //!
-//! A result is believed on the five signatures of its window's head. Signatures cannot show that nothing was
-//! left out or put in, so the bidder waits until t + 1 operators, one of which is honest, have each auction in
-//! their excerpts, or t + 1 have not. It checks and opens the first excerpt while the others are on their way,
-//! and those cost nothing unless they bring news.
+//! A result is believed on the five signatures of its window's head. Each operator sends its own with its answer, and
+//! until there are five the answers are only kept: nothing is opened, and everyone is still asked.
+//!
+//! Signatures cannot show that nothing was left out or put in, so the bidder also waits until t + 1 operators, one of
+//! which is honest, have each auction in their excerpts, or t + 1 have not. An excerpt costs nothing unless it brings
+//! news.
 //!
 //! Of a large excerpt each operator sends only the table of contents, and the bidder fetches it in pages.
 
@@ -13,11 +15,12 @@ use crate::{
     diary::{Errand, Note},
     download::Download,
     opener::Opener,
+    switchboard::{Answers, Inquiry},
 };
 use bulkhead_primitives::{AuctionId, Certificate, Digest, Epoch, OperatorId, Party, Shard, Window};
 use bulkhead_protocol::{
     bidder::{Interest, Reply, Request},
-    results::{Cleared, Excerpt, Head},
+    results::{Cleared, Excerpt, Head, SignedHead},
 };
 use futures::future::try_join_all;
 use serde_json::{Map, Value as Json};
@@ -185,20 +188,27 @@ impl Gathering {
         let client = self.opener.client.clone();
         let shard = self.shard;
         let is_answer = move |reply: &Reply| match reply {
-            Reply::Results(excerpt) => excerpt.publication.cleared.shard == shard,
-            reply => matches!(reply, Reply::Contents { shard: of, .. } if *of == shard),
+            Reply::Results(excerpt) => excerpt.attestation.cleared.shard == shard,
+            Reply::Contents { attestation, .. } => attestation.cleared.shard == shard,
+            Reply::Certified(head) => head.statement.window == shard.window,
+            _ => false,
         };
         let request = Request::Watch { shard, also: self.also.clone() };
         let mut watch =
             client.0.board.ask_all(&request, is_answer).pausing(WATCH_PAUSES).due_after(shard.window);
+        for (operator, reply) in self.answers_until_certified(&mut watch).await? {
+            if self.hear(operator, &reply).await? {
+                watch.excuse(operator);
+            }
+        }
         let contents = loop {
+            if let Some(contents) = agreed_contents(&self.answers, client.committee().witnesses()) {
+                break contents;
+            }
             let (operator, reply) = watch.next().await;
             if self.hear(operator, &reply).await? {
                 watch.excuse(operator);
                 watch.hurry();
-            }
-            if let Some(contents) = agreed_contents(&self.answers, client.committee().witnesses()) {
-                break contents;
             }
         };
 
@@ -230,37 +240,61 @@ impl Gathering {
         }
     }
 
+    /// Waits for a certified head, and gives the first answer that each operator has sent until then, unchecked.
+    async fn answers_until_certified(&self, watch: &mut Inquiry<Reply>) -> Result<Answers<Reply>, Error> {
+        let mut unchecked = Answers::new();
+        loop {
+            let (operator, reply) = tokio::select! {
+                biased;
+                () = self.opener.certified() => return Ok(unchecked),
+                answer = watch.next() => answer,
+            };
+            let Some(head) = head_of(&reply) else { continue };
+            self.opener.count(operator, head)?;
+            if !unchecked.contains_key(&operator) && self.contents_of(&reply).is_some() {
+                unchecked.insert(operator, reply);
+                watch.hurry();
+            }
+        }
+    }
+
     /// False if the reply is of no use.
     async fn hear(&mut self, operator: OperatorId, reply: &Reply) -> Result<bool, Error> {
-        let contents = match reply {
-            Reply::Contents { listed, auctions, .. } if self.covers(*listed, auctions) => auctions.clone(),
-            Reply::Results(excerpt) => {
-                let shown = excerpt.results.iter().map(|result| (result.auction, result.size_bytes()));
-                let shown: Contents = shown.collect();
-                if !self.take(operator, excerpt, &shown).await? {
-                    return Ok(false);
-                }
-                shown
-            }
-            _ => return Ok(false),
+        let Some(head) = head_of(reply) else { return Ok(false) };
+        self.opener.count(operator, head)?;
+        let Some(contents) = self.contents_of(reply) else { return Ok(false) };
+        let is_valid = match reply {
+            Reply::Results(excerpt) => self.take(operator, excerpt).await?,
+            _ => self.opener.is_certified(&head.statement),
         };
-        self.answers.insert(operator, contents);
-        Ok(true)
+        if is_valid {
+            self.answers.insert(operator, contents);
+        }
+        Ok(is_valid)
+    }
+
+    /// What a reply says concerns us. `None` if it does not answer our question.
+    fn contents_of(&self, reply: &Reply) -> Option<Contents> {
+        let contents = match reply {
+            Reply::Contents { auctions, .. } => auctions.clone(),
+            Reply::Results(excerpt) => {
+                excerpt.results.iter().map(|result| (result.auction, result.size_bytes())).collect()
+            }
+            _ => return None,
+        };
+        if !self.covers(head_of(reply)?.statement.auctions, &contents) {
+            return None;
+        }
+        Some(contents)
     }
 
     /// Opens whatever is new in an excerpt. False if it is not valid.
-    async fn take(
-        &mut self,
-        operator: OperatorId,
-        excerpt: &Excerpt,
-        shown: &Contents,
-    ) -> Result<bool, Error> {
-        let cleared = &excerpt.publication.cleared;
+    async fn take(&mut self, operator: OperatorId, excerpt: &Excerpt) -> Result<bool, Error> {
+        let cleared = &excerpt.attestation.cleared;
         let news = excerpt.results.iter().filter(|result| !self.opened.contains_key(&result.auction));
         let news: Vec<_> = news.cloned().collect();
         let repeats = news.is_empty() && self.cleared.as_ref() == Some(cleared);
-        let listed = excerpt.publication.head.statement.auctions;
-        let valid = self.covers(listed, shown) && (repeats || self.opener.verify(excerpt)?);
+        let valid = repeats || self.opener.verify(excerpt);
         self.opener.report(operator, excerpt, valid);
         if valid {
             let opened = self.opener.open_all(news).await?;
@@ -290,6 +324,15 @@ impl Gathering {
                 auctions.iter().copied().filter(|it| *it < listed && program.shard_of(*it) == index).all(has)
             }
         }
+    }
+}
+
+fn head_of(reply: &Reply) -> Option<&SignedHead> {
+    match reply {
+        Reply::Results(excerpt) => Some(&excerpt.attestation.head),
+        Reply::Contents { attestation, .. } => Some(&attestation.head),
+        Reply::Certified(head) => Some(head),
+        _ => None,
     }
 }
 

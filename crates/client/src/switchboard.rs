@@ -1,7 +1,7 @@
 //! Putting one question to every operator, and hearing the answers as they come.
 //!
 //! A question is asked again on every new connection, and at growing intervals, until its asker drops it.
-//! Each operator has room for one answer that has not been read, so no operator can crowd out another.
+//! Each operator has room for one unread answer of each kind, so no operator can crowd out another.
 
 use bulkhead_host::{Host, Rng, Sender, backend::Sleep};
 use bulkhead_primitives::{Committee, OperatorId, Window, codec};
@@ -11,6 +11,7 @@ use rand::RngExt;
 use serde::Serialize;
 use std::{
     collections::{BTreeMap, BTreeSet},
+    mem::discriminant,
     ops::RangeInclusive,
     sync::Arc,
     time::Duration,
@@ -134,7 +135,10 @@ impl<Reply> Switchboard<Reply> {
         let reply = Arc::new(reply);
         for question in self.state.lock().questions.values_mut() {
             if question.awaited.contains(&from) && (question.is_answer)(&reply) {
-                question.unread.retain(|(operator, _)| *operator != from);
+                let kind = discriminant(&*reply);
+                question
+                    .unread
+                    .retain(|(operator, older)| *operator != from || discriminant(&**older) != kind);
                 question.unread.push((from, reply.clone()));
                 question.answered.notify_one();
             }

@@ -11,7 +11,7 @@ use crate::{
     page::PieceName,
     receipt::Receipt,
     record::Piece,
-    results::Excerpt,
+    results::{Attestation, Excerpt, SignedHead},
     sheet::{Refusal, Sheet, SheetId},
 };
 use bulkhead_primitives::{AuctionId, DeploymentId, Epoch, Party, Shard, Time, Window};
@@ -48,8 +48,8 @@ pub enum Request {
         shard: Shard,
         after: Option<SheetId>,
     },
-    /// Answered once the window is published, with every auction in which the party has a bid in the agreed
-    /// set, is a parameter or gets an output, and with these besides.
+    /// Answered once the operator has signed the window's head, with every auction in which the party has a bid in
+    /// the agreed set, is a parameter or gets an output, and with these besides.
     Watch {
         shard: Shard,
         also: Interest,
@@ -111,13 +111,14 @@ pub enum Reply {
     Results(Box<Excerpt>),
     Record(Piece),
     /// In place of results that others are sending, or that weigh over [`LARGE_EXCERPT_BYTES`] and are better
-    /// fetched from one operator than from seven: which of the window's `listed` auctions they are for, rising,
+    /// fetched from one operator than from seven: which of the shard's auctions they are for, rising,
     /// each with the [size](crate::results::AuctionResult::size_bytes) of its result.
     Contents {
-        shard: Shard,
-        listed: u32,
+        attestation: Box<Attestation>,
         auctions: Vec<(AuctionId, u64)>,
     },
+    /// Follows an answer to `Watch` that had only the operator's own signature: the head under a quorum's.
+    Certified(Box<SignedHead>),
     Page {
         name: PieceName,
         bytes: Bytes,

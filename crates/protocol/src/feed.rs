@@ -5,7 +5,7 @@
 
 use crate::{
     ledger::{Entry, Snapshot},
-    results::{Cleared, Publication},
+    results::{Attestation, Cleared, Publication},
 };
 use bulkhead_primitives::{Certificate, DeploymentId, Digest, Epoch, OperatorId, Window};
 use bytes::Bytes;
@@ -46,6 +46,8 @@ pub enum Feed {
         index: u16,
     },
     Close(Window),
+    /// For a shard that this worker serves: this operator has signed the head of the first unpublished window.
+    Attested(Box<Attestation>),
     /// For a shard that this worker serves. Windows are published in order.
     Published(Box<Publication>),
     /// About twice a second, so that a lost frame is soon missed.
@@ -70,7 +72,9 @@ pub enum Report {
     Hello { address: String, process: Digest },
     /// For the log. Sent again until it shows in the feed.
     Submit(Entry),
-    /// Sent again until the window is published.
+    /// What this worker has computed itself. Sent again until the window is published.
+    Computed(Cleared),
+    /// What a quorum of the shard's workers have computed. Sent again until the window is published.
     Cleared(Certificate<Cleared>),
     /// Asks for [`Feed::Published`] from this window on, for a worker that is catching up.
     WantPublished { from: Window, index: u16 },

@@ -1,11 +1,12 @@
 //! Results, and the chain that puts them in one order.
 //!
-//! The workers of a shard certify what it [`Cleared`]. The control nodes then certify the window's [`Head`],
-//! which covers every shard and the head before it. A bidder checks one head and a Merkle path to its own
-//! auctions, and never needs anybody else's.
+//! A worker says what its shard has [`Cleared`]. Each control node signs the window's [`Head`], which covers every
+//! shard and the head before it, and five signatures certify it. A bidder gathers those itself, or is shown them
+//! together. It checks one head and a Merkle path to its own auctions, and never needs anybody else's.
 
 use bulkhead_primitives::{
-    AuctionId, Certificate, Digest, Outcome, Party, Roster, Shard, Statement, Window, merkle,
+    AuctionId, Certificate, Digest, OperatorId, Outcome, Party, Roster, Shard, Signature, Signed, Statement,
+    Window, merkle,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -97,6 +98,44 @@ impl Head {
     pub fn link(&self) -> Digest {
         Digest::of("head link", self)
     }
+
+    fn covers(&self, cleared: &Cleared, proof: &merkle::Proof) -> bool {
+        let Shard { window, index } = cleared.shard;
+        window == self.window && proof.root([(index.into(), cleared.leaf())]) == Some(self.shards)
+    }
+}
+
+/// A head under as many signatures as an operator can show: at first only its own, and later a quorum's.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SignedHead {
+    pub statement: Head,
+    pub signatures: Vec<(OperatorId, Signature)>,
+}
+
+impl From<Signed<Head>> for SignedHead {
+    fn from(Signed { statement, signer, signature }: Signed<Head>) -> Self {
+        Self { statement, signatures: vec![(signer, signature)] }
+    }
+}
+
+impl From<Certificate<Head>> for SignedHead {
+    fn from(Certificate { statement, signatures }: Certificate<Head>) -> Self {
+        Self { statement, signatures }
+    }
+}
+
+/// One operator's word on a shard's place in its window. Unlike a [`Publication`], it may prove nothing by itself.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attestation {
+    pub head: SignedHead,
+    pub cleared: Cleared,
+    pub proof: merkle::Proof,
+}
+
+impl From<Publication> for Attestation {
+    fn from(Publication { head, cleared, proof }: Publication) -> Self {
+        Self { head: head.into(), cleared, proof }
+    }
 }
 
 /// One shard's place in a certified window.
@@ -112,9 +151,7 @@ impl Publication {
     /// once for all shards.
     #[must_use]
     pub fn is_covered(&self) -> bool {
-        let Shard { window, index } = self.cleared.shard;
-        window == self.head.statement.window
-            && self.proof.root([(index.into(), self.cleared.leaf())]) == Some(self.head.statement.shards)
+        self.head.statement.covers(&self.cleared, &self.proof)
     }
 
     #[must_use]
@@ -126,7 +163,7 @@ impl Publication {
 /// Some of one shard's results.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Excerpt {
-    pub publication: Publication,
+    pub attestation: Attestation,
     /// In order of auction.
     pub results: Vec<AuctionResult>,
     pub proof: merkle::Proof,
@@ -137,7 +174,8 @@ impl Excerpt {
     #[must_use]
     pub fn is_covered(&self, shards: u16) -> bool {
         let leaves = self.results.iter().map(|result| (result.auction / u32::from(shards), result.digest()));
-        self.publication.is_covered()
-            && (self.results.is_empty() || self.proof.root(leaves) == Some(self.publication.cleared.results))
+        let Attestation { head, cleared, proof } = &self.attestation;
+        head.statement.covers(cleared, proof)
+            && (self.results.is_empty() || self.proof.root(leaves) == Some(cleared.results))
     }
 }

@@ -188,6 +188,12 @@ impl Follower {
                 let bequeath = || worker.spawn_vital(shard::bequeath(worker.clone(), deployment, index));
                 self.bequests.entry((deployment, index)).or_insert_with(bequeath);
             }
+            Feed::Attested(attestation) => {
+                let shard = attestation.cleared.shard;
+                if let Some(post) = worker.post(shard.window.deployment, shard.index) {
+                    post.take_attestation(*attestation);
+                }
+            }
             Feed::Published(publication) => {
                 let shard = publication.cleared.shard;
                 if let Some(post) = worker.post(shard.window.deployment, shard.index) {
@@ -232,7 +238,11 @@ impl Follower {
                 let closed = view.closed.entry(window.deployment).or_insert(window);
                 *closed = window.max(*closed);
             }
-            Feed::Tick | Feed::Assign { .. } | Feed::Release { .. } | Feed::Published(_) => {}
+            Feed::Tick
+            | Feed::Assign { .. }
+            | Feed::Release { .. }
+            | Feed::Attested(_)
+            | Feed::Published(_) => {}
         }
         Ok(())
     }

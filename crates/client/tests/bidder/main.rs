@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod away;
+mod early_head;
 mod exchange;
 mod pages;
 mod power_cut;
@@ -238,7 +239,7 @@ fn results_that_fit_a_head_which_five_did_not_sign_are_not_believed() {
                 return (*counted.lock() >= 2).then_some(reply);
             }
             excerpt.results[0].outcome = Outcome::Abort { guilty: SHIPPER };
-            let (tree, publication) = (results_tree(&excerpt.results), &mut excerpt.publication);
+            let (tree, publication) = (results_tree(&excerpt.results), &mut excerpt.attestation);
             (publication.cleared.results, excerpt.proof) = (tree.root(), tree.prove([0]));
             publication.head.statement.shards = merkle::Tree::new(vec![publication.cleared.leaf()]).root();
             assert!(excerpt.is_covered(1));
@@ -381,7 +382,7 @@ fn a_large_excerpt_is_fetched_from_another_operator_if_one_holds_it_back() {
             Reply::Results(excerpt) => {
                 let mut auctions = vec![(excerpt.results[0].auction, excerpt.results[0].size_bytes())];
                 auctions.extend((operator.0 == 1).then_some((2, 100)));
-                Some(Reply::Contents { shard: WINDOW.shard(0), listed: 3, auctions })
+                Some(Reply::Contents { attestation: Box::new(excerpt.attestation), auctions })
             }
             Reply::Page { .. } if operator.0 < 2 => None,
             reply => Some(reply),

@@ -1,9 +1,12 @@
 //! Putting results in one certified order.
 //!
-//! A window's head follows from the head before it and its shards' certificates, and each of those has only
-//! one value that a quorum can sign. So signing a head needs no memory and no agreement: a node signs as soon
-//! as it has the certificates, from its own workers or from peers, and five signatures publish the window.
-//! It is synced before workers hear of it, because they then stop offering their certificates.
+//! A window's head follows from the head before it and its shards' results, and those follow from the log and the
+//! seeds. So signing a head needs no memory and no agreement: a node that has lost everything signs the same again.
+//! It signs as soon as it knows every shard's results, from its own worker or else from a certificate of that shard.
+//! The signature goes at once to its peers and, through its workers, to the bidders, and five publish the window.
+//!
+//! Nothing is synced for a signature. The five are synced before workers hear of them, because workers then stop
+//! offering their results and replace what they computed from by the window's record.
 
 use super::Node;
 use crate::{
@@ -13,8 +16,9 @@ use crate::{
 };
 use bulkhead_primitives::{Certificate, DeploymentId, OperatorId, Shard, Signed, Window};
 use bulkhead_protocol::{
+    feed::Feed,
     ledger::{Deployment, Ledger, Stand},
-    results::{Cleared, Head, Publication},
+    results::{Attestation, Cleared, Head, Publication},
 };
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -35,8 +39,10 @@ pub(super) const SHARDS_IN_A_FRAME: usize = LIMITS.frame_bytes / 256;
 /// One deployment's results.
 pub(super) struct Series {
     chronicle: Chronicle,
-    /// Checked, for windows that are not published.
-    cleared: BTreeMap<Shard, Certificate<Cleared>>,
+    /// For windows that are not published: what a quorum has certified, or else what our own worker has computed.
+    cleared: BTreeMap<Shard, Cleared>,
+    /// Those of them that a quorum has certified.
+    certified: BTreeSet<Shard>,
     /// Checked, our own among them.
     votes: BTreeMap<Window, BTreeMap<OperatorId, Signed<Head>>>,
     /// Who has sent a false certificate since the last publication. Checking all that a peer's ration allows
@@ -46,7 +52,13 @@ pub(super) struct Series {
 
 impl Series {
     pub fn new(chronicle: Chronicle) -> Self {
-        Self { chronicle, cleared: BTreeMap::new(), votes: BTreeMap::new(), forgers: BTreeSet::new() }
+        Self {
+            chronicle,
+            cleared: BTreeMap::new(),
+            certified: BTreeSet::new(),
+            votes: BTreeMap::new(),
+            forgers: BTreeSet::new(),
+        }
     }
 
     pub fn published(&self) -> Option<Window> {
@@ -63,8 +75,31 @@ impl Series {
         }
     }
 
-    fn certificates(&self, window: Window) -> impl Iterator<Item = &Certificate<Cleared>> {
-        self.cleared.range(window.shard(0)..=window.shard(u16::MAX)).map(|(_, certificate)| certificate)
+    fn shards(&self, window: Window) -> impl Iterator<Item = &Cleared> {
+        self.cleared.range(window.shard(0)..=window.shard(u16::MAX)).map(|(_, cleared)| cleared)
+    }
+
+    /// The certificate must have been checked.
+    fn keep_certified(&mut self, me: OperatorId, cleared: Cleared) {
+        let shard = cleared.shard;
+        self.certified.insert(shard);
+        let earlier = self.cleared.insert(shard, cleared.clone());
+        if earlier.is_some_and(|earlier| earlier != cleared) {
+            // Our worker is broken, and so no quorum has signed the head that we signed. We sign the right one too,
+            // or three operators with one broken worker each would stop a window whose every shard is certified.
+            tracing::error!(path = "head-signed-again", %shard, "our worker's results are not the certified ones");
+            self.votes.entry(shard.window).or_default().remove(&me);
+        }
+    }
+
+    /// Each shard's attestation, by its index, if we have signed the window's head.
+    fn attestations(&self, me: OperatorId, window: Window) -> Option<impl Fn(u16) -> Option<Attestation>> {
+        let vote = self.votes.get(&window)?.get(&me)?;
+        let tree = tree(self.shards(window));
+        Some(move |index| {
+            let cleared = self.cleared.get(&window.shard(index))?.clone();
+            Some(Attestation { head: vote.clone().into(), cleared, proof: tree.prove([index.into()]) })
+        })
     }
 }
 
@@ -90,11 +125,26 @@ impl Node {
         self.series.get_mut(&window.deployment).filter(|_| exists && is_near)
     }
 
+    /// From one of our own workers. Gives the shard's attestation if we had signed before, since a worker that has
+    /// restarted has missed it.
+    pub(super) async fn take_computed(&mut self, cleared: Cleared) -> Result<Option<Attestation>, Error> {
+        let me = self.seat.me;
+        let shard = cleared.shard;
+        let Some(series) = self.awaiting(shard) else { return Ok(None) };
+        if let Some(attestation) = series.attestations(me, shard.window) {
+            return Ok(attestation(shard.index));
+        }
+        series.cleared.entry(shard).or_insert(cleared);
+        self.publish(shard.window.deployment).await?;
+        Ok(None)
+    }
+
     /// From one of our own workers, who has checked it.
     pub(super) async fn take_cleared(&mut self, certificate: Certificate<Cleared>) -> Result<(), Error> {
+        let me = self.seat.me;
         let shard = certificate.statement.shard;
         let Some(series) = self.awaiting(shard) else { return Ok(()) };
-        series.cleared.entry(shard).or_insert_with(|| certificate.clone());
+        series.keep_certified(me, certificate.statement.clone());
         self.door.broadcast(&Message::Cleared(certificate));
         self.publish(shard.window.deployment).await
     }
@@ -104,9 +154,10 @@ impl Node {
         from: OperatorId,
         certificate: Certificate<Cleared>,
     ) -> Result<(), Error> {
+        let me = self.seat.me;
         let (shard, roster) = (certificate.statement.shard, self.ledger.roster().clone());
         let Some(series) = self.awaiting(shard) else { return Ok(()) };
-        if series.cleared.contains_key(&shard) || series.forgers.contains(&from) {
+        if series.certified.contains(&shard) || series.forgers.contains(&from) {
             return Ok(());
         }
         if !certificate.verify(&roster) {
@@ -114,7 +165,7 @@ impl Node {
             series.forgers.insert(from);
             return Ok(());
         }
-        series.cleared.insert(shard, certificate);
+        series.keep_certified(me, certificate.statement);
         self.publish(shard.window.deployment).await
     }
 
@@ -122,7 +173,7 @@ impl Node {
         let (window, roster) = (vote.statement.window, self.ledger.roster().clone());
         let Some(series) = self.awaiting(window.shard(0)) else { return Ok(()) };
         let votes = series.votes.entry(window).or_default();
-        if vote.signer != from || votes.contains_key(&from) || !vote.verify(&roster) {
+        if vote.signer != from || votes.get(&from) == Some(&vote) || !vote.verify(&roster) {
             return Ok(());
         }
         votes.insert(from, vote);
@@ -153,36 +204,52 @@ impl Node {
 
     /// Signs the next head if it can be made, and gives the window if a quorum has signed.
     fn certify(&mut self, id: DeploymentId) -> Option<Published> {
-        let ((deployment, window), series) = (self.due(id)?, self.series.get(&id)?);
-        let shards = || series.certificates(window).map(|certificate| &certificate.statement);
-        if shards().count() < deployment.program.shards.into() {
+        let window = self.sign_next_head(id)?;
+        let series = self.series.get(&id)?;
+        let votes = series.votes.get(&window)?;
+        let ours = votes.get(&self.seat.me)?;
+        let head = Certificate::gather(&ours.statement, votes.values(), self.seat.committee)?;
+        Some(Published { head, shards: series.shards(window).cloned().collect() })
+    }
+
+    /// Gives the window if its head has our signature, from now or from before.
+    fn sign_next_head(&mut self, id: DeploymentId) -> Option<Window> {
+        let me = self.seat.me;
+        // Only the first unpublished window. So whoever gathers five signatures knows that the window before is on
+        // the disks of three honest operators.
+        let (deployment, window) = self.due(id)?;
+        let series = self.series.get(&id)?;
+        if series.votes.get(&window).is_some_and(|votes| votes.contains_key(&me)) {
+            return Some(window);
+        }
+        if series.shards(window).count() < deployment.program.shards.into() {
             return None;
         }
-        let ours = series.votes.get(&window).and_then(|votes| votes.get(&self.seat.me)).cloned();
-        let ours = ours.unwrap_or_else(|| {
-            let (previous, auctions) =
-                (series.chronicle.link(), deployment.auctions(window.round).len() as u32);
-            let vote = self.sign(Head { window, previous, auctions, shards: tree(shards()).root() });
-            self.door.broadcast(&Message::Head(vote.clone()));
-            vote
+        let vote = self.sign(Head {
+            window,
+            previous: series.chronicle.link(),
+            auctions: deployment.auctions(window.round).len() as u32,
+            shards: tree(series.shards(window)).root(),
         });
         let series = self.series.get_mut(&id)?;
-        let votes = series.votes.entry(window).or_default();
-        votes.insert(self.seat.me, ours.clone());
-        let head = Certificate::gather(&ours.statement, votes.values(), self.seat.committee)?;
-        Some(Published {
-            head,
-            shards: series.certificates(window).map(|certificate| certificate.statement.clone()).collect(),
-        })
+        series.votes.entry(window).or_default().insert(me, vote.clone());
+        let attestation = series.attestations(me, window)?;
+        let feed = |index| Some(Feed::Attested(attestation(index)?.into()));
+        self.workers.feed_shards(&self.vault.contents.layout, id, feed);
+        self.door.broadcast(&Message::Head(vote));
+        Some(window)
     }
 
     async fn record(&mut self, published: Published) -> Result<(), Error> {
         let window = published.head.statement.window;
         let Some(series) = self.series.get_mut(&window.deployment) else { return Ok(()) };
         series.chronicle.append(published.clone()).await?;
-        self.workers.feed_published(&self.vault.contents.layout, &published);
+        let publication = published.publications();
+        let feed = |index| Some(Feed::Published(publication(index)?.into()));
+        self.workers.feed_shards(&self.vault.contents.layout, window.deployment, feed);
         tracing::info!(%window, auctions = published.head.statement.auctions, "published");
         series.cleared.retain(|shard, _| shard.window > window);
+        series.certified.retain(|shard| shard.window > window);
         series.votes.retain(|later, _| *later > window);
         series.forgers.clear();
         series.trim(&mut self.ledger);

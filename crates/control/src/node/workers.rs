@@ -7,12 +7,11 @@ use super::Node;
 use crate::{
     Error, Seat,
     door::WorkerLink,
-    message::Published,
     placement::{Health, Layout, Mover, Post, Survey},
     vault::Contents,
 };
 use bulkhead_host::Sender;
-use bulkhead_primitives::{Digest, Epoch, OperatorId, Time, Window, codec};
+use bulkhead_primitives::{DeploymentId, Digest, Epoch, OperatorId, Time, Window, codec};
 use bulkhead_protocol::{
     admin::WorkerStatus,
     feed::{Counters, Feed, Report, Served},
@@ -136,12 +135,12 @@ impl Workers {
         }
     }
 
-    pub fn feed_published(&mut self, layout: &Layout, published: &Published) {
-        let (id, publication) = (published.head.statement.window.deployment, published.publications());
+    /// Tells the worker of each of a deployment's shards what `feed` gives for that shard's index.
+    pub fn feed_shards(&mut self, layout: &Layout, id: DeploymentId, feed: impl Fn(u16) -> Option<Feed>) {
         for (&(_, index), home) in layout.homes.range((id, 0)..=(id, u16::MAX)) {
             let link = self.all.iter_mut().find(|worker| worker.address == *home).and_then(Worker::fed);
-            if let (Some(link), Some(publication)) = (link, publication(index)) {
-                link.send(&Feed::Published(publication.into()));
+            if let (Some(link), Some(feed)) = (link, feed(index)) {
+                link.send(&feed);
             }
         }
     }
@@ -263,6 +262,13 @@ impl Node {
             }
             Some(Report::Submit(entry)) if self.ledger.allows(&entry).is_ok() => self.submit(&entry),
             Some(Report::Submit(_)) => {}
+            Some(Report::Computed(cleared)) => {
+                if let Some(attestation) = self.take_computed(cleared).await?
+                    && let Some(link) = self.workers.all[index].fed()
+                {
+                    link.send(&Feed::Attested(attestation.into()));
+                }
+            }
             Some(Report::Cleared(certificate)) => self.take_cleared(certificate).await?,
             Some(Report::WantPublished { from, index: shard }) => {
                 let publications = self.publications(from, shard).await?;

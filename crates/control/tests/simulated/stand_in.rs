@@ -76,7 +76,7 @@ impl Told {
                 assert!(publication.is_covered());
                 self.heads.insert(publication.head.statement.window, publication.head.statement);
             }
-            Feed::Tick => {}
+            Feed::Tick | Feed::Attested(_) => {}
         }
     }
 

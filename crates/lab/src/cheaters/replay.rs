@@ -87,7 +87,7 @@ fn readdress(old: &mut Message, new: Message) {
             (receipt.sheets, receipt.promise.statement.shard) = (new.sheets, new.promise.statement.shard);
         }
         (Message::Reply(Reply::Results(excerpt)), Message::Reply(Reply::Results(new))) => {
-            excerpt.publication = new.publication;
+            excerpt.attestation = new.attestation;
         }
         _ => {}
     }

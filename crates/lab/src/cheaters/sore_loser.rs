@@ -55,7 +55,9 @@ impl Meddler for SoreLoser {
             Message::Note(Note::Vote(vote)) => (vote.statement.shard.window, Some(vote.statement.results)),
             Message::Note(Note::Piece(piece)) => (piece.shard.window, None),
             Message::Control(Control::Head(head)) => (head.statement.window, Some(head.statement.shards)),
-            Message::Reply(Reply::Results(excerpt)) => (excerpt.publication.cleared.shard.window, None),
+            Message::Reply(Reply::Results(excerpt)) => (excerpt.attestation.cleared.shard.window, None),
+            Message::Reply(Reply::Contents { attestation, .. }) => (attestation.cleared.shard.window, None),
+            Message::Reply(Reply::Certified(head)) => (head.statement.window, None),
             Message::Reply(Reply::Page { name, .. }) => (name.shard.window, None),
             _ => return vec![message],
         };

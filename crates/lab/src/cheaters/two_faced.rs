@@ -50,6 +50,10 @@ fn twist(insider: &Insider, message: &mut Message) -> Option<()> {
         Message::Reply(Reply::Results(excerpt)) => {
             excerpt.results.iter_mut().for_each(|result| result.auction ^= 1)
         }
+        Message::Reply(Reply::Contents { attestation, .. }) => {
+            let other = Head { shards: Digest::ZERO, ..attestation.head.statement.clone() };
+            attestation.head = insider.sign(other)?.into();
+        }
         Message::Reply(Reply::Page { bytes, .. }) => {
             let mut excerpt: Excerpt = codec::decode(bytes).ok()?;
             excerpt.results.iter_mut().for_each(|result| result.named.push(Party::from_word(0)));

@@ -94,7 +94,7 @@ impl Heard {
                 self.once(Subject::Head(head.statement.window), head.statement.link())?
             }
             Message::Reply(Reply::Results(excerpt)) => {
-                let head = &excerpt.publication.head.statement;
+                let head = &excerpt.attestation.head.statement;
                 self.once(Subject::Head(head.window), head.link())?;
             }
             Message::Control(Control::Seeds { seeds, .. }) => {

@@ -1,5 +1,8 @@
 //! Published windows: their results for those who watch, and their records for anyone.
 //!
+//! Watchers are told early, under our own signature alone, and get the certificate when the window is published. To
+//! everything else in the worker, results that are only announced early do not exist yet.
+//!
 //! The latest results are in memory. For anything else the `librarian` reads the record's journal.
 //!
 //! A record counts as stored once the window's intake journal is gone, which a crash cannot leave half done.
@@ -7,16 +10,16 @@
 use super::{
     Post,
     librarian::{self, Counter, Query, Queues},
-    results::{Audience, Results},
+    results::{Audience, Edition, Results},
 };
 use crate::{Error, gateway::Account, latest::Latest};
 use bulkhead_host::Host;
-use bulkhead_primitives::{Committee, DeploymentId, OperatorId, Party, Shard, Window, codec};
+use bulkhead_primitives::{DeploymentId, Party, Shard, Window, codec};
 use bulkhead_protocol::{
-    bidder::{Interest, LARGE_EXCERPT_BYTES, Reply},
+    bidder::{Interest, Reply},
     page::PieceName,
     record::{PIECE_BYTES, Record},
-    results::Publication,
+    results::{Attestation, Publication},
 };
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -26,8 +29,6 @@ use tokio::sync::oneshot;
 
 /// How many windows' results stay in memory.
 const RECENT_WINDOWS: usize = 3;
-/// Every operator sends an excerpt of this size.
-const SMALL_EXCERPT_BYTES: usize = 1 << 10;
 /// How many tasks share the telling of watchers.
 const HANDS_MAX: usize = 8;
 /// How many different interests one party may have waiting on one window, and how long a list in each.
@@ -53,46 +54,41 @@ pub fn shard_named(journal: &str, kind: &str) -> Option<Shard> {
     Some(Window { deployment: deployment.parse().ok()?, round, stage }.shard(index.parse().ok()?))
 }
 
-/// All that it takes to answer a watcher.
+/// A published shard's results.
 pub struct Announcement {
-    pub results: Arc<Results>,
+    pub edition: Arc<Edition>,
     pub publication: Publication,
-    audience: Audience,
-    me: OperatorId,
-    committee: Committee,
 }
 
 impl Announcement {
-    pub fn new(post: &Post, publication: Publication, results: Arc<Results>, audience: Audience) -> Self {
-        Self { results, publication, audience, me: post.worker.me, committee: post.worker.roster.committee() }
-    }
-
     pub fn of(record: &Record, post: &Post) -> Self {
         let results = Arc::new(Results::new(record.results.clone(), record.carry.clone()));
         let bidders = Audience::of_bidders(record.sheets.iter(), post.program.shards);
-        let audience = bidders.with(&results, &post.program.form);
-        Self::new(post, record.publication.clone(), results, audience)
+        Self {
+            edition: Arc::new(Edition::new(post, results, bidders)),
+            publication: record.publication.clone(),
+        }
     }
 
-    /// A bidder needs one copy of its excerpt, and has to decode all that it gets. So only t + 1 operators send
-    /// a long one unasked, which is enough for one of them to be honest. The rest just say what is in it.
+    pub fn attested(&self) -> Attested {
+        Attested { edition: self.edition.clone(), attestation: self.publication.clone().into() }
+    }
+}
+
+/// A shard's results, under the signatures that we have for them.
+#[derive(Clone)]
+pub struct Attested {
+    edition: Arc<Edition>,
+    attestation: Attestation,
+}
+
+impl Attested {
     pub fn tell(&self, account: &Account, also: &Interest) {
-        let turn = (self.me.index() + account.party.number as usize) % self.committee.size();
-        let limit_bytes =
-            if turn < self.committee.witnesses() { LARGE_EXCERPT_BYTES } else { SMALL_EXCERPT_BYTES };
-        account.tell(&self.results.answer(
-            &self.publication,
-            &self.audience,
-            account.party,
-            also,
-            limit_bytes,
-        ));
+        self.edition.tell(&self.attestation, account, also);
     }
 
     pub fn send_piece(&self, account: &Account, name: PieceName) {
-        if let Some(bytes) = self.results.piece(&self.publication, &name) {
-            account.tell(&Reply::Page { name, bytes });
-        }
+        self.edition.send_piece(&self.attestation, account, name);
     }
 }
 
@@ -104,6 +100,8 @@ pub struct Archive {
 
 #[derive(Default)]
 struct Shelves {
+    /// Live windows whose head we have signed, and that are not published.
+    early: BTreeMap<Window, Attested>,
     recent: BTreeMap<Window, Arc<Announcement>>,
     stored: BTreeSet<Window>,
     /// Windows too old to be live, whose records have to come from a peer.
@@ -113,6 +111,30 @@ struct Shelves {
     and_gates: BTreeMap<u8, u64>,
 }
 
+impl Shelves {
+    fn attested(&self, window: Window) -> Option<Attested> {
+        match self.recent.get(&window) {
+            Some(announcement) => Some(announcement.attested()),
+            None => self.early.get(&window).cloned(),
+        }
+    }
+
+    fn is_published(&self, window: Window) -> bool {
+        self.recent.contains_key(&window) || self.stored.contains(&window)
+    }
+
+    fn add_watcher(&mut self, window: Window, account: &Arc<Account>, also: &Interest) {
+        let watchers = self.watchers.entry(window).or_default();
+        let new = || Watcher { account: account.clone(), interests: Vec::new() };
+        let Watcher { interests, .. } = watchers.entry(account.party).or_insert_with(new);
+        if !interests.contains(also) {
+            interests.truncate(INTERESTS_MAX - 1);
+            interests.insert(0, also.clone());
+        }
+    }
+}
+
+#[derive(Clone)]
 struct Watcher {
     account: Arc<Account>,
     interests: Vec<Interest>,
@@ -157,9 +179,7 @@ impl Archive {
     }
 
     pub async fn published(&self, window: Window) {
-        self.shelves
-            .until(|shelves| shelves.recent.contains_key(&window) || shelves.stored.contains(&window))
-            .await;
+        self.shelves.until(|shelves| shelves.is_published(window)).await;
     }
 
     /// Waits for a window's results.
@@ -196,55 +216,88 @@ impl Archive {
             Interest::These(these) if these.len() > INTEREST_AUCTIONS_MAX => Interest::All,
             also => also,
         };
-        let waiting = self.shelves.update(|shelves| {
-            if shelves.recent.contains_key(&window) || shelves.stored.contains(&window) {
-                return Err(shelves.recent.get(&window).cloned());
+        let attested = self.shelves.update(|shelves| {
+            if !shelves.is_published(window) {
+                shelves.add_watcher(window, &account, &also);
             }
-            let watchers = shelves.watchers.entry(window).or_default();
-            let new = || Watcher { account: account.clone(), interests: Vec::new() };
-            let Watcher { interests, .. } = watchers.entry(account.party).or_insert_with(new);
-            if !interests.contains(&also) {
-                interests.truncate(INTERESTS_MAX - 1);
-                interests.insert(0, also.clone());
-            }
-            Ok(())
+            shelves.attested(window)
         });
-        match waiting {
-            Ok(()) => {}
-            Err(Some(announcement)) => announcement.tell(&account, &also),
-            Err(None) => self.ask(window, Query::Watch(account, also)),
+        match attested {
+            Some(attested) => attested.tell(&account, &also),
+            None => self.ask(window, Query::Watch(account, also)),
         }
     }
 
-    /// Dropped unless the window is published.
+    /// Dropped unless we have the window's results and a signed head.
     pub fn send_piece(&self, account: Arc<Account>, name: PieceName) {
         let window = name.shard.window;
-        match self.shelves.read(|shelves| shelves.recent.get(&window).cloned()) {
-            Some(announcement) => announcement.send_piece(&account, name),
+        match self.shelves.read(|shelves| shelves.attested(window)) {
+            Some(attested) => attested.send_piece(&account, name),
             None => self.ask(window, Query::Page(account, name)),
         }
+    }
+
+    /// Gives the watchers our results under our own signature. They stay watchers until they have had the certificate.
+    pub fn announce_early(&self, edition: Arc<Edition>, attestation: Attestation) {
+        let window = attestation.cleared.shard.window;
+        let attested = Attested { edition, attestation };
+        let watchers = self.shelves.update(|shelves| {
+            if shelves.is_published(window) {
+                return BTreeMap::new();
+            }
+            shelves.early.insert(window, attested.clone());
+            shelves.watchers.get(&window).cloned().unwrap_or_default()
+        });
+        self.tell_results(watchers, attested);
     }
 
     /// Tells everyone who is watching, and from now on anyone who asks.
     pub fn announce(&self, announcement: Arc<Announcement>) {
         let cleared = &announcement.publication.cleared;
-        let watchers = self.shelves.update(|shelves| {
+        let window = cleared.shard.window;
+        let (early, watchers) = self.shelves.update(|shelves| {
             shelves.recent.insert(cleared.shard.window, announcement.clone());
             if shelves.recent.len() > RECENT_WINDOWS {
                 shelves.recent.pop_first();
             }
-            shelves.and_gates.insert(cleared.shard.window.stage, cleared.and_gates);
-            shelves.watchers.remove(&cleared.shard.window).unwrap_or_default()
+            shelves.and_gates.insert(window.stage, cleared.and_gates);
+            (shelves.early.remove(&window), shelves.watchers.remove(&window).unwrap_or_default())
         });
-        let (watchers, hands) = (Arc::new(watchers), self.host.parallelism().min(HANDS_MAX));
-        for hand in 0..hands.min(watchers.len()) {
-            let (watchers, announcement) = (watchers.clone(), announcement.clone());
-            let tell = move || {
-                for Watcher { account, interests } in watchers.values().skip(hand).step_by(hands) {
-                    interests.iter().for_each(|also| announcement.tell(account, also));
+        let head = &announcement.publication.head;
+        if early.is_some_and(|early| early.attestation.head.statement == head.statement) {
+            // They have the results. But a bidder may hear fewer than five of us, or cheaters may have signed only here.
+            let frame = codec::encode(&Reply::Certified(Box::new(head.clone().into())));
+            self.for_each_watcher(watchers, move |watcher| watcher.account.tell_encoded(&frame));
+        } else {
+            self.tell_results(watchers, announcement.attested());
+        }
+    }
+
+    fn tell_results(&self, watchers: BTreeMap<Party, Watcher>, attested: Attested) {
+        self.for_each_watcher(watchers, move |watcher| {
+            for also in &watcher.interests {
+                attested.tell(&watcher.account, also);
+            }
+        });
+    }
+
+    /// In the background, on several threads.
+    fn for_each_watcher(
+        &self,
+        watchers: BTreeMap<Party, Watcher>,
+        act: impl Fn(&Watcher) + Send + Sync + 'static,
+    ) {
+        let hands = self.host.parallelism().min(HANDS_MAX).min(watchers.len());
+        let job = Arc::new((watchers, act));
+        for hand in 0..hands {
+            let job = job.clone();
+            let work = move || {
+                let (watchers, act) = &*job;
+                for watcher in watchers.values().skip(hand).step_by(hands) {
+                    act(watcher);
                 }
             };
-            self.host.compute(tell).detach();
+            self.host.compute(work).detach();
         }
     }
 

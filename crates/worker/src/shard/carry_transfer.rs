@@ -117,7 +117,7 @@ impl Post {
             return None;
         }
         let announcement = host.timeout(STEP_TIMEOUT, self.archive.announcement(window)).await?;
-        let carry = &announcement.results.carry;
+        let carry = &announcement.edition.results.carry;
 
         let (transfers, allowance) = self.carry_readers.0.get(reader.index())?;
         let _transfer = host.timeout(STEP_TIMEOUT, transfers.acquire()).await?.ok()?;

@@ -40,7 +40,7 @@ pub async fn inherit(
     let listed_keys = listed_keys(post, window)?;
 
     let announcement = post.archive.announcement(previous).await;
-    let own_carries = announcement.results.carry.0.iter().map(|carry| carry.to_vec()).collect();
+    let own_carries = announcement.edition.results.carry.0.iter().map(|carry| carry.to_vec()).collect();
     let mut staying = Vec::new();
     for carry in engine.hand_out(own_carries, auctions)? {
         if !listed_keys.contains(&engine.key_of_carry(&carry)?) {

@@ -114,8 +114,8 @@ impl Volume {
 
     fn answer(&self, post: &Post, query: Query) {
         match query {
-            Query::Watch(account, also) => self.announcement.tell(&account, &also),
-            Query::Page(account, name) => self.announcement.send_piece(&account, name),
+            Query::Watch(account, also) => self.announcement.attested().tell(&account, &also),
+            Query::Page(account, name) => self.announcement.attested().send_piece(&account, name),
             Query::Verdicts(account, ids, _) => {
                 let (counted, late): (Vec<_>, Vec<_>) =
                     ids.into_iter().partition(|id| self.sheets.contains_key(id));

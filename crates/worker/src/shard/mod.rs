@@ -42,7 +42,7 @@ use bulkhead_protocol::{
     incarnation::{Life, Scope},
     ledger::Stand,
     motion::Program,
-    results::Publication,
+    results::{Attestation, Publication},
     sheet::{Refusal, Sheet},
 };
 use desk::Mail;
@@ -238,6 +238,12 @@ impl Post {
                 None => self.archive.ask(shard.window, Query::MySheets(account, after)),
             },
             _ => {}
+        }
+    }
+
+    pub fn take_attestation(&self, attestation: Attestation) {
+        if let Some(mailbox) = self.mailbox(attestation.cleared.shard.window) {
+            mailbox.attestation.update(|known| *known = Some(attestation));
         }
     }
 

@@ -1,18 +1,53 @@
 //! A shard's results, arranged for handing each bidder its own.
 
+use super::Post;
+use crate::gateway::Account;
 use bulkhead_intake::AgreedSet;
-use bulkhead_primitives::{AuctionId, Digest, Outcome, Party, codec, merkle};
+use bulkhead_primitives::{AuctionId, Committee, Digest, OperatorId, Outcome, Party, codec, merkle};
 use bulkhead_protocol::{
-    bidder::{Interest, Reply},
+    bidder::{Interest, LARGE_EXCERPT_BYTES, Reply},
     form::Form,
     page::{self, PAGE_BYTES, PieceName},
     record::{Carry, Record},
-    results::{AuctionResult, Excerpt, Publication},
+    results::{Attestation, AuctionResult, Excerpt, Publication},
     sheet::Sheet,
 };
 use bytes::Bytes;
 use parking_lot::Mutex;
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
+
+/// Every operator sends an excerpt of this size.
+const SMALL_EXCERPT_BYTES: usize = 1 << 10;
+
+/// All that it takes to answer a watcher, except for signatures.
+pub struct Edition {
+    pub results: Arc<Results>,
+    audience: Audience,
+    me: OperatorId,
+    committee: Committee,
+}
+
+impl Edition {
+    pub fn new(post: &Post, results: Arc<Results>, bidders: Audience) -> Self {
+        let audience = bidders.with(&results, &post.program.form);
+        Self { results, audience, me: post.worker.me, committee: post.worker.roster.committee() }
+    }
+
+    /// A bidder needs one copy of its excerpt, and has to decode all that it gets. So only t + 1 operators send
+    /// a long one unasked, which is enough for one of them to be honest. The rest just say what is in it.
+    pub fn tell(&self, attestation: &Attestation, account: &Account, also: &Interest) {
+        let turn = (self.me.index() + account.party.number as usize) % self.committee.size();
+        let limit_bytes =
+            if turn < self.committee.witnesses() { LARGE_EXCERPT_BYTES } else { SMALL_EXCERPT_BYTES };
+        account.tell(&self.results.answer(attestation, &self.audience, account.party, also, limit_bytes));
+    }
+
+    pub fn send_piece(&self, attestation: &Attestation, account: &Account, name: PieceName) {
+        if let Some(bytes) = self.results.piece(attestation, &name) {
+            account.tell(&Reply::Page { name, bytes });
+        }
+    }
+}
 
 pub struct Results {
     pub auctions: Vec<AuctionResult>,
@@ -64,7 +99,7 @@ impl Audience {
         Self(audience)
     }
 
-    pub fn with(mut self, results: &Results, form: &Form) -> Self {
+    fn with(mut self, results: &Results, form: &Form) -> Self {
         for (place, result) in results.auctions.iter().enumerate() {
             let recipients = match &result.outcome {
                 Outcome::Result { private, .. } => private.as_slice(),
@@ -103,9 +138,9 @@ impl Results {
     }
 
     /// A party's excerpt, or its table of contents if it weighs more than the limit or is larger than a page.
-    pub fn answer(
+    fn answer(
         &self,
-        publication: &Publication,
+        attestation: &Attestation,
         audience: &Audience,
         party: Party,
         also: &Interest,
@@ -124,18 +159,17 @@ impl Results {
         let places: Vec<u32> = places.rising().collect();
         let weight_bytes: usize = places.iter().map(|place| self.weights[*place as usize]).sum();
         if weight_bytes <= limit_bytes && self.size_bytes(&places) <= PAGE_BYTES {
-            return Reply::Results(Box::new(self.excerpt(publication, &places)));
+            return Reply::Results(Box::new(self.excerpt(attestation, &places)));
         }
         let entry = |place: &u32| (self.auctions[*place as usize].auction, self.sizes[*place as usize]);
         Reply::Contents {
-            shard: publication.cleared.shard,
-            listed: publication.head.statement.auctions,
+            attestation: Box::new(attestation.clone()),
             auctions: places.iter().map(entry).collect(),
         }
     }
 
     /// `None` if the auctions are not one page of this shard, or if the page has no such piece.
-    pub fn piece(&self, publication: &Publication, name: &PieceName) -> Option<Bytes> {
+    fn piece(&self, attestation: &Attestation, name: &PieceName) -> Option<Bytes> {
         if !name.auctions.is_sorted_by(|earlier, later| earlier < later) {
             return None;
         }
@@ -146,7 +180,7 @@ impl Results {
         if !page::is_one_page(places.len(), size_bytes) || name.number >= pieces {
             return None;
         }
-        let encode = || codec::encode(&self.excerpt(publication, &places));
+        let encode = || codec::encode(&self.excerpt(attestation, &places));
         if pieces == 1 {
             return Some(encode());
         }
@@ -164,9 +198,9 @@ impl Results {
         places.iter().map(|place| self.sizes[*place as usize]).sum()
     }
 
-    fn excerpt(&self, publication: &Publication, places: &[u32]) -> Excerpt {
+    fn excerpt(&self, attestation: &Attestation, places: &[u32]) -> Excerpt {
         Excerpt {
-            publication: publication.clone(),
+            attestation: attestation.clone(),
             results: places.iter().map(|place| self.auctions[*place as usize].clone()).collect(),
             proof: self.tree.prove(places.iter().copied()),
         }

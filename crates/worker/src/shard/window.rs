@@ -1,11 +1,12 @@
 //! One shard of one window, from its opening to the archive.
 //!
-//! The `desk` takes sheets until the close and ends with the agreed set. `clearing` turns that into results,
-//! five votes certify them, and the control nodes publish the window. A worker that has not got the results by
-//! then takes the record from a peer instead (`adoption`). Either way it stays at its desk, where a laggard can
-//! still fetch sheets, until the record is on its own disk.
+//! The `desk` takes sheets until the close and ends with the agreed set, and `clearing` turns that into results. They
+//! go to the bidders as soon as our own control node has signed the window's head. Five such signatures publish the
+//! window. A worker that has not got the results by then takes the record from a peer instead (`adoption`). Either way
+//! it stays at its desk, where a laggard can still fetch sheets, until the record is on its own disk.
 //!
-//! From the agreed set to the watching bidders, nothing waits for a disk or a timer.
+//! From the agreed set to the watching bidders, nothing waits for a disk or a timer, nor for a peer once the results
+//! are computed.
 
 use super::{
     Post, adoption,
@@ -13,6 +14,7 @@ use super::{
     attempts::Attempts,
     clearing::{self, Computed},
     desk::{self, Mail},
+    results::Edition,
 };
 use crate::{Error, latest::Latest, view::View, wire::Note};
 use bulkhead_host::Task;
@@ -24,7 +26,7 @@ use bulkhead_protocol::{
     incarnation::Life,
     ledger::Stand,
     record::Record,
-    results::{Cleared, Publication},
+    results::{Attestation, Cleared, Publication},
 };
 use std::{
     convert::Infallible,
@@ -50,6 +52,7 @@ pub struct Mailbox {
     /// Set once we have the window's seeds.
     pub computation: OnceLock<Computation>,
     pub votes: Latest<Votes>,
+    pub attestation: Latest<Option<Attestation>>,
     pub publication: Latest<Option<Publication>>,
     pub progress: Latest<Progress>,
 }
@@ -79,6 +82,7 @@ pub fn open(post: &Arc<Post>, window: Window, life: Life, start: Start) -> Task 
         desk,
         computation: OnceLock::new(),
         votes: Latest::default(),
+        attestation: Latest::default(),
         publication: Latest::default(),
         progress: Latest::new(Progress { recovered: start == Start::Fresh, ..Progress::default() }),
     });
@@ -166,27 +170,44 @@ impl Live {
         let (post, host) = (&self.post, &self.post.worker.host);
         let Computed { agreed, results, cleared, bidders } =
             clearing::clear(self, from_desk, memory_bytes).await;
+        let _reporting = host.spawn(self.clone().report_computed(cleared.clone()));
         let _certifying = host.spawn(self.clone().certify(cleared.clone()));
-        let audience = bidders.await.with(&results, &post.program.form);
+        let edition = Arc::new(Edition::new(post, results.clone(), bidders.await));
 
-        let publication = self.publication().await;
+        let announce_early = async {
+            let is_ours = |attestation: &Attestation| attestation.cleared == cleared;
+            let attestation = self.mailbox.attestation.find(|known| known.clone().filter(is_ours)).await;
+            tracing::debug!(shard = %cleared.shard, "attested");
+            post.archive.announce_early(edition.clone(), attestation);
+            pending().await
+        };
+        let publication = tokio::select! {
+            biased;
+            publication = self.publication() => publication,
+            never = announce_early => never,
+        };
         if publication.cleared != cleared {
             tracing::error!(path = "results-differ", shard = %cleared.shard, "our results are not the published ones");
             return pending().await;
         }
         tracing::debug!(shard = %cleared.shard, "published");
-        post.archive.announce(Arc::new(Announcement::new(
-            post,
-            publication.clone(),
-            results.clone(),
-            audience,
-        )));
+        post.archive.announce(Arc::new(Announcement { edition, publication: publication.clone() }));
         self.mailbox.progress.update(|progress| progress.announced = true);
         host.sleep(LULL).await;
         host.compute(move || results.record(publication, &agreed)).await
     }
 
-    /// Votes until there is a certificate, and then presses it on the control node.
+    async fn report_computed(self, cleared: Cleared) {
+        let worker = &self.post.worker;
+        let report = Report::Computed(cleared);
+        while self.mailbox.publication.read(Option::is_none) {
+            worker.report(&report);
+            worker.host.sleep(RETRY).await;
+        }
+    }
+
+    /// Votes until there is a certificate, and then presses it on the control node. With that, an operator whose own
+    /// worker for this shard is down can still sign the head.
     async fn certify(self, cleared: Cleared) {
         let (post, worker) = (&self.post, &self.post.worker);
         let mut votes = vec![worker.sign(cleared.clone())];
