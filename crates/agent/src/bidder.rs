@@ -6,14 +6,13 @@ use axum::http::StatusCode;
 use bulkhead_client::{Client, Config, Error, Event, Focus, Listing};
 use bulkhead_host::Host;
 use bulkhead_language::interface::Interface;
-use bulkhead_primitives::{Time, Window};
+use bulkhead_primitives::{AuctionId, Time, Window};
 use bulkhead_protocol::{
     bidder::{Calendar, Interest},
     ledger::OPEN_ROUNDS,
+    page::listing_page_length,
 };
-use parking_lot::Mutex;
 use std::{
-    collections::BTreeMap,
     convert::Infallible,
     path::Path,
     sync::{
@@ -28,9 +27,9 @@ use tokio::sync::watch;
 pub const PATIENCE: Duration = Duration::from_secs(20);
 /// How long a quorum may be silent before the status says so.
 pub const SILENCE: Duration = Duration::from_secs(4);
-const CALENDAR_PAUSE: Duration = Duration::from_secs(1);
-/// A round may gain auctions while it is open.
-const LISTING_AGE_MAX: Duration = Duration::from_secs(5);
+/// How often a request that waits for a listing looks whether the cluster is in reach.
+const GLANCE: Duration = Duration::from_millis(250);
+const ADMISSION_PAUSE: Duration = Duration::from_secs(1);
 
 /// What the agent has from its first moment.
 pub struct Seat {
@@ -50,9 +49,6 @@ pub struct Bidder {
     pub client: Client,
     pub description: Description,
     pub archive: Archive,
-    /// The latest, and when it was heard.
-    calendar: Mutex<(Calendar, Time)>,
-    listings: Mutex<BTreeMap<u64, (Arc<Listing>, Time)>>,
 }
 
 impl Seat {
@@ -82,14 +78,11 @@ impl Seat {
             Archive::open(home.join(format!("archive-{}-d{deployment}", &cluster[..16])), deployment)?;
         let (host, subject) = (self.host.clone(), client.clone());
         let description = host.compute(move || Description::of(&subject)).await?;
-        let calendar = client.calendar().await;
-        let open = calendar.open;
-        let (calendar, listings) = (Mutex::new((calendar, host.now())), Mutex::default());
-        let bidder = Arc::new(Bidder { host, client, description, archive, calendar, listings });
+        let open = client.calendar().await.open;
+        let bidder = Arc::new(Bidder { host, client, description, archive });
         self.bidder.send_replace(Some(bidder.clone()));
         tokio::select! {
             biased;
-            never = bidder.follow_calendar() => Ok(never),
             never = bidder.stay_ready() => Ok(never),
             outcome = bidder.follow_results(open, &focus) => outcome,
         }
@@ -111,7 +104,7 @@ impl Seat {
             if !is_unknown {
                 return outcome;
             }
-            self.host.sleep(CALENDAR_PAUSE).await;
+            self.host.sleep(ADMISSION_PAUSE).await;
         }
     }
 }
@@ -129,15 +122,15 @@ impl Bidder {
         Window { deployment: self.client.welcome().deployment, round, stage }
     }
 
-    pub fn is_in_touch(&self) -> bool {
-        let is_heard = self.host.now().since(self.calendar.lock().1) < CALENDAR_PAUSE + SILENCE;
-        is_heard && self.client.reachable().len() >= self.client.committee().quorum()
+    /// As the operators last told it.
+    fn calendar(&self) -> Calendar {
+        self.client.known_calendar().expect("a bidder is made only once there is a calendar")
     }
 
     /// The window to bid in, and when it closes. The clock may move on from the first that is not agreed, but
     /// only as far as the operators take bids. `None` once a retired rule's last round is over.
     pub fn current(&self) -> Option<(Window, Time)> {
-        let calendar = self.calendar.lock().0.clone();
+        let calendar = self.calendar();
         let open = calendar.open;
         let stages = self.stages();
         if calendar.retired_before(open.round).is_some() {
@@ -155,23 +148,23 @@ impl Bidder {
 
     /// Set once the rule is retired.
     pub fn last_round(&self) -> Option<u64> {
-        self.calendar.lock().0.last_round
+        self.calendar().last_round
     }
 
     /// How much later than by the schedule a window closes, because of an outage.
     pub fn delay_of(&self, window: Window) -> Duration {
-        self.calendar.lock().0.delay_of(window, self.stages())
+        self.calendar().delay_of(window, self.stages())
     }
 
     /// Refuses a window that is known to be over, or that is too far ahead.
     pub async fn check_open(&self, window: Window) -> Result<(), Problem> {
-        let open = || self.calendar.lock().0.open;
+        let open = || self.calendar().open;
         let is_ahead = || window.round >= open().round + OPEN_ROUNDS;
         if is_ahead() {
-            self.host.timeout(PATIENCE, self.read_calendar()).await.ok_or_else(Problem::unreachable)?;
+            self.host.timeout(PATIENCE, self.client.calendar()).await.ok_or_else(Problem::unreachable)?;
         }
         let round = window.round;
-        if let Some(last) = self.calendar.lock().0.retired_before(round) {
+        if let Some(last) = self.calendar().retired_before(round) {
             let reason = format!("round {round} will never open: the rule is retired after round {last}");
             return Err(Problem::new(StatusCode::CONFLICT, reason));
         }
@@ -184,61 +177,62 @@ impl Bidder {
         Err(Problem::new(StatusCode::CONFLICT, reason))
     }
 
-    /// An open round's auctions. While the operators are out of reach, an old listing has to do.
-    pub async fn listing(&self, round: u64) -> Result<Arc<Listing>, Problem> {
-        let known = self.listings.lock().get(&round).cloned();
-        let patience = match &known {
-            Some((listing, at)) if self.host.now().since(*at) < LISTING_AGE_MAX || !self.is_in_touch() => {
-                return Ok(listing.clone());
+    /// All of an open round's auctions.
+    pub async fn listing(&self, round: u64) -> Result<Listing, Problem> {
+        self.fetch_or_recall(round, self.client.auctions(round, Interest::All)).await
+    }
+
+    /// Those of these auctions that are listed, and perhaps others.
+    pub async fn listed_among(&self, round: u64, auctions: &[AuctionId]) -> Result<Listing, Problem> {
+        self.fetch_or_recall(round, self.client.listed_among(round, auctions)).await
+    }
+
+    /// While the operators are out of reach, what is known of the listing has to do.
+    async fn fetch_or_recall(
+        &self,
+        round: u64,
+        fetching: impl Future<Output = Listing>,
+    ) -> Result<Listing, Problem> {
+        let mut fetching = std::pin::pin!(fetching);
+        let give_up = self.host.now() + PATIENCE;
+        while self.host.now() < give_up {
+            if let Some(listing) = self.host.timeout(GLANCE, &mut fetching).await {
+                return Ok(listing);
             }
-            Some(_) => SILENCE,
-            None => PATIENCE,
-        };
-        let Some(mut listing) = self.host.timeout(patience, self.client.auctions(round, Interest::All)).await
-        else {
-            return known.map(|(listing, _)| listing).ok_or_else(Problem::unreachable);
-        };
-        // An auction is never taken off the list, but the operators that answered this time may be behind.
-        listing.extend(known.into_iter().flat_map(|(known, _)| Arc::unwrap_or_clone(known)));
-        let listing = Arc::new(listing);
-        if !listing.is_empty() {
-            self.listings.lock().insert(round, (listing.clone(), self.host.now()));
+            if self.client.knows_auctions(round) && !self.client.is_in_touch() {
+                return Ok(self.client.known_auctions(round));
+            }
         }
-        Ok(listing)
-    }
-
-    async fn read_calendar(&self) {
-        let heard = self.client.calendar().await;
-        let mut calendar = self.calendar.lock();
-        let open = heard.open.max(calendar.0.open);
-        // A retirement is final, though the operators that answered this time may be behind.
-        let last_round = calendar.0.last_round.or(heard.last_round);
-        *calendar = (Calendar { open, last_round, ..heard }, self.host.now());
-        self.listings.lock().retain(|round, _| *round >= open.round);
-    }
-
-    async fn follow_calendar(&self) -> Infallible {
-        loop {
-            self.host.sleep(CALENDAR_PAUSE).await;
-            self.host.timeout(SILENCE, self.read_calendar()).await;
-        }
+        Err(Problem::unreachable())
     }
 
     /// Prepares for each window as it opens. Bids can then be signed even while the cluster is out of reach,
     /// and those that a lost disk held are shown again.
     async fn stay_ready(&self) -> Infallible {
-        let mut ready = None;
         loop {
-            let Some((window, _)) = self.current() else { return std::future::pending().await };
-            let preparing = async {
-                self.listing(window.round).await.ok()?;
-                self.client.take_stock(window).await;
-                Some(window)
-            };
-            if ready != Some(window) {
-                ready = self.host.timeout(PATIENCE, preparing).await.flatten();
+            let calendar = self.calendar();
+            let Some((window, close)) = self.current() else { return std::future::pending().await };
+            self.client.take_stock(window).await;
+            self.fetch_ahead(window.round).await;
+            // A close that has passed leads no further until the calendar changes.
+            let alarm = if close > self.host.now() { close } else { Time::NEVER };
+            if self.current().is_some_and(|(current, _)| current == window) {
+                tokio::select! {
+                    biased;
+                    _ = self.client.calendar_after(&calendar) => {}
+                    () = self.host.sleep_until(alarm) => {}
+                }
             }
-            self.host.sleep(CALENDAR_PAUSE).await;
+        }
+    }
+
+    /// Fetches the auctions that this party can bid in. A long listing is worth that only to one that is bidding.
+    async fn fetch_ahead(&self, round: u64) {
+        let which = self.client.interest();
+        let is_short = self.client.count_auctions(round).await as usize
+            <= listing_page_length(&self.client.program().form);
+        if is_short || self.client.has_bid_since(round.saturating_sub(1)) {
+            self.client.auctions(round, which).await;
         }
     }
 }

@@ -99,8 +99,8 @@ impl Bidder {
     pub async fn send(&self, round: u64, input: u8, rows: Rows, wait: Duration) -> Result<Sent, Problem> {
         let window = self.window(round, self.interface().inputs[usize::from(input)].stage);
         self.check_open(window).await?;
-        let (numbers, listing) =
-            (rows.iter().map(|row| row.0).collect::<Vec<_>>(), self.listing(round).await?);
+        let numbers: Vec<_> = rows.iter().map(|row| row.0).collect();
+        let listing = self.listed_among(round, &orders::auctions_of(&rows)).await?;
         let orders = orders::check(rows, self.interface(), input, self.client.party(), &listing)?;
 
         // All waiting for operators comes before any signing, so that giving up means that nothing was sent.

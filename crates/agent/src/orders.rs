@@ -64,6 +64,11 @@ pub fn from_csv(text: &[u8], shape: &Shape) -> Result<Rows, Problem> {
     Ok(rows.into_iter().map(|(line, bid)| (line, bid.map(new))).collect())
 }
 
+/// The auctions of those rows that could be read.
+pub fn auctions_of(rows: &Rows) -> Vec<u32> {
+    rows.iter().filter_map(|(_, bid)| Some(bid.as_ref().ok()?.auction)).collect()
+}
+
 /// The rows as orders of `party` for one input, or all that is wrong with them.
 pub fn check(
     rows: Rows,

@@ -62,7 +62,7 @@ impl Seat {
         let bidder = self.bidder.borrow().clone();
         let bidder = bidder.as_deref();
         let cluster = match bidder {
-            Some(bidder) if bidder.is_in_touch() => Reach::Connected,
+            Some(bidder) if bidder.client.is_in_touch() => Reach::Connected,
             None if self.is_unknown.load(Relaxed) => Reach::NotAdmitted,
             None if self.host.now().since(self.started) < SILENCE * 2 => Reach::Connecting,
             _ => Reach::Unreachable,

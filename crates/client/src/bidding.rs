@@ -149,6 +149,7 @@ impl Client {
     ) -> Vec<Ticket> {
         for sheet in &fresh {
             register.remember(sheet);
+            self.0.subscription.note_sheet(round);
             self.0.scribe.send(Errand::Note(round, Note::Sheet(sheet.clone()))).ok();
         }
         let (mut commands, mut tickets) = (vec![Command::Post(fresh)], Vec::new());
@@ -167,10 +168,14 @@ impl Client {
     /// back the sheets that the operators hold under its own signature. Every saved sheet is with one of any
     /// quorum. A cheater may be hiding an unsaved one, to bring it out at the close. So versions also follow the
     /// clock, which puts them above that one; and jump at random, which keeps them off it if the clock was set back.
+    ///
+    /// A round that opened after this process started has no sheet of an earlier one, so there it need not ask.
     async fn recover(&self, shard: Shard, register: &mut Register) {
-        let held = register.in_window(shard.window).map(|(sheet, _)| sheet.id).collect();
-        let fresh = self.sheets_at_operators(shard, held).await;
-        self.post(shard.window.round, Signing { fresh, orders_by_sheet: BTreeMap::new() }, register);
+        if !self.0.subscription.opened_after_start(shard.window.round) {
+            let held = register.in_window(shard.window).map(|(sheet, _)| sheet.id).collect();
+            let fresh = self.sheets_at_operators(shard, held).await;
+            self.post(shard.window.round, Signing { fresh, orders_by_sheet: BTreeMap::new() }, register);
+        }
         let highest =
             register.in_window(shard.window).map(|(it, row)| it.sheet.header.bids[*row].version).max();
         let by_clock = self.0.host.now().unix_micros.saturating_mul(VERSIONS_A_MICROSECOND);
@@ -324,6 +329,11 @@ impl Register {
             let place = (shard.window, bid.auction, bid.input, bid.slot);
             self.signed.entry(place).or_insert_with(|| Vec::with_capacity(1)).push((filled.clone(), row));
         }
+    }
+
+    pub fn last_round(&self) -> Option<u64> {
+        let ((window, ..), _) = self.signed.last_key_value()?;
+        Some(window.round)
     }
 
     pub fn forget_before(&mut self, window: Window) {

@@ -2,7 +2,8 @@
 //!
 //! A bidder keeps one connection to each operator and trusts none of them alone. It believes a fact when
 //! t + 1 agree, and receipts and results by their signatures. Every question goes to all operators at once and
-//! is settled by the first answers that suffice, so a dead or slow operator costs no time.
+//! is settled by the first answers that suffice, so a dead or slow operator costs no time. What is large
+//! comes from one operator and is checked, and the calendar comes unasked, so an idle bidder hardly speaks.
 //!
 //! No call here gives up. While too few operators answer, it waits and asks again, and a caller with a
 //! deadline drops it. Dropping a call is always safe.
@@ -17,6 +18,7 @@ mod download;
 mod facts;
 mod head_votes;
 mod line;
+mod listing;
 mod moves;
 mod observer;
 mod opener;
@@ -24,13 +26,14 @@ mod own_sheets;
 mod probe;
 mod record;
 mod results;
+mod subscription;
 mod switchboard;
 
 pub use admin::{Admin, Declined};
 pub use bidding::{Order, Ticket};
 pub use courier::{Fate, Progress, Verdict};
 pub use diary::Filled;
-pub use facts::Listing;
+pub use listing::Listing;
 pub use observer::{Event, Observer};
 pub use results::{Ending, Focus, Opened, Published};
 
@@ -52,6 +55,7 @@ use observer::Reporter;
 use parking_lot::Mutex;
 use probe::{Prober, Silence};
 use std::{collections::BTreeMap, sync::Arc};
+use subscription::Subscription;
 use switchboard::Switchboard;
 use tokio::sync::{mpsc, oneshot};
 
@@ -114,7 +118,9 @@ struct Shared {
     scribe: mpsc::UnboundedSender<Errand>,
     courier: mpsc::UnboundedSender<Command>,
     register: Arc<tokio::sync::Mutex<Register>>,
-    listings: Mutex<BTreeMap<u64, (Epoch, Listing)>>,
+    subscription: Arc<Subscription>,
+    silence: Arc<Silence>,
+    listings: Mutex<BTreeMap<u64, listing::Known>>,
     pad_keys: Mutex<BTreeMap<Epoch, Arc<PadKeys>>>,
     download_room: download::Room,
     /// The last head that was marked as read.
@@ -132,8 +138,16 @@ impl Client {
         let greeting = board.ask_all(&hello, |reply| matches!(reply, Reply::Welcome(_) | Reply::Unknown));
         let (newsdesk, news) = mpsc::channel(NEWS_QUEUE);
         let silence = Arc::new(Silence::default());
-        let mut tasks = open_lines(&host, &config, &hello, &board, &newsdesk, &silence);
-        tasks.push(host.spawn(Prober { host: host.clone(), committee, board: board.clone(), silence }.run()));
+        let subscription = Arc::new(Subscription::new(committee));
+        let mut tasks = open_lines(&host, &config, &hello, &board, &newsdesk, &silence, &subscription);
+        let prober = Prober {
+            host: host.clone(),
+            committee,
+            board: board.clone(),
+            silence: silence.clone(),
+            subscription: subscription.clone(),
+        };
+        tasks.push(host.spawn(prober.run()));
 
         let welcome = facts::welcome(&host, committee, greeting).await?;
         let roster = welcome.genesis.roster().filter(|roster| roster.keys() == config.cluster.keys());
@@ -150,6 +164,10 @@ impl Client {
         let pad_keys = shelf.pad_keys().await?;
         let (scribe, read) = recall(shelf, welcome.program.form.stages, &mut register, &mut courier).await?;
         let first_round = scribe.first_round();
+        subscription.set_stages(welcome.program.form.stages);
+        if let Some(round) = register.last_round() {
+            subscription.note_sheet(round);
+        }
         tasks.push(host.spawn(courier.run(commands, news)));
         tasks.push(host.spawn(async move {
             if let Err(error) = scribe.run(errands).await {
@@ -168,6 +186,8 @@ impl Client {
             scribe: to_scribe,
             courier: to_courier,
             register: Arc::new(register.into()),
+            subscription,
+            silence,
             listings: Mutex::default(),
             pad_keys: Mutex::new(pad_keys),
             download_room: download::Room::new(committee),
@@ -236,6 +256,7 @@ fn open_lines(
     board: &Arc<Switchboard<Reply>>,
     courier: &mpsc::Sender<(OperatorId, News)>,
     silence: &Arc<Silence>,
+    subscription: &Arc<Subscription>,
 ) -> Vec<Task> {
     let open = |(number, contact)| {
         let line = Line {
@@ -247,6 +268,7 @@ fn open_lines(
             board: board.clone(),
             courier: courier.clone(),
             silence: silence.clone(),
+            subscription: subscription.clone(),
         };
         host.spawn(line.run())
     };

@@ -3,7 +3,7 @@
 //! A line is patient, unless the prober finds its operator silent while a quorum is lacking. It then does not wait
 //! for TCP, which backs off for many seconds after an outage, but dials afresh every second.
 
-use crate::{courier::News, probe::Silence, switchboard::Switchboard};
+use crate::{courier::News, probe::Silence, subscription::Subscription, switchboard::Switchboard};
 use bulkhead_host::{Host, Limits, Link, LinkKind};
 use bulkhead_primitives::{OperatorId, SecretKey, codec};
 use bulkhead_protocol::{
@@ -39,6 +39,7 @@ pub(crate) struct Line {
     pub board: Arc<Switchboard<Reply>>,
     pub courier: mpsc::Sender<(OperatorId, News)>,
     pub silence: Arc<Silence>,
+    pub subscription: Arc<Subscription>,
 }
 
 impl Line {
@@ -210,6 +211,11 @@ impl Line {
                 self.tell_courier(News::Refused { sheets, reason }, frame_bytes).await
             }
             Reply::ClosesMoved(closes) => self.tell_courier(News::ClosesMoved(closes), frame_bytes).await,
+            Reply::Calendar(calendar) => {
+                self.subscription.hear(self.operator, calendar.clone());
+                self.board.deliver(self.operator, Reply::Calendar(calendar));
+                Some(())
+            }
             reply => {
                 self.board.deliver(self.operator, reply);
                 Some(())
@@ -237,13 +243,12 @@ fn decode(frame: &[u8]) -> Option<Reply> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use bulkhead_protocol::bidder::Interest;
     use futures::FutureExt;
 
     /// A list of so many auctions without parameters, which take two bytes each on the wire and 32 in memory.
     fn listing(auctions: usize) -> Vec<u8> {
         let empty =
-            Reply::Auctions { round: 0, which: Interest::All, from: 0, epoch: 0, auctions: Vec::new() };
+            Reply::Auctions { round: 0, wanted: Vec::new(), epoch: 0, listed: 0, auctions: Vec::new() };
         let mut frame = codec::encode(&empty).to_vec();
         frame.pop();
         frame.extend(codec::encode(&auctions));

@@ -6,18 +6,34 @@
 //! turn. If that one does not answer, or says that a window which the bidder waits for has closed, the bidder
 //! calls the roll of all operators, once a second, until a quorum say that all is well.
 //!
+//! An idle bidder asks less often still. That is one that has no sheet in the round, and waits only for a close that
+//! the schedule puts well ahead. It is back at the full pace before the closing rush begins.
+//!
 //! Nothing here decides what a bidder believes. A cheater can only bring about one roll call in each turn.
 
-use crate::switchboard::Switchboard;
+use crate::{Client, subscription::Subscription, switchboard::Switchboard};
 use bulkhead_host::Host;
-use bulkhead_primitives::{Committee, OperatorId, Window};
+use bulkhead_primitives::{Committee, OperatorId, Time, Window};
 use bulkhead_protocol::bidder::{Reply, Request};
 use parking_lot::Mutex;
 use rand::RngExt;
-use std::{collections::BTreeSet, ops::RangeInclusive, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet,
+    ops::RangeInclusive,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 use tokio::sync::Notify;
 
 const PROBE_PAUSES: RangeInclusive<Duration> = Duration::from_millis(1500)..=Duration::from_secs(2);
+const IDLE_PROBE_PAUSE: Duration = Duration::from_secs(15);
+/// Longer than the rush that every window is owed, by enough to find dead links and replace them.
+const NEAR_THE_CLOSE: Duration = Duration::from_secs(25);
+/// How long a roll call may lack a quorum before the user is told.
+const OUT_OF_TOUCH: Duration = Duration::from_secs(3);
 /// How long an operator has to answer, and the pause between two roll calls.
 const BEAT: Duration = Duration::from_secs(1);
 
@@ -26,6 +42,10 @@ const BEAT: Duration = Duration::from_secs(1);
 pub(crate) struct Silence {
     operators: Mutex<BTreeSet<OperatorId>>,
     changed: Notify,
+    /// When the roll call began, if one is under way.
+    called: Mutex<Option<Time>>,
+    /// Whether the user has asked after the cluster since the last probe.
+    is_watched: AtomicBool,
 }
 
 impl Silence {
@@ -50,11 +70,22 @@ impl Silence {
     }
 }
 
+impl Client {
+    /// Whether a quorum answers, as far as is known. This never waits, but has the links probed at the full pace.
+    pub fn is_in_touch(&self) -> bool {
+        self.0.silence.is_watched.store(true, Relaxed);
+        let called = *self.0.silence.called.lock();
+        let is_silent = called.is_some_and(|called| self.0.host.now().since(called) > OUT_OF_TOUCH);
+        !is_silent && self.reachable().len() >= self.committee().quorum()
+    }
+}
+
 pub(crate) struct Prober {
     pub host: Host,
     pub committee: Committee,
     pub board: Arc<Switchboard<Reply>>,
     pub silence: Arc<Silence>,
+    pub subscription: Arc<Subscription>,
 }
 
 fn is_calendar(reply: &Reply) -> bool {
@@ -65,14 +96,17 @@ impl Prober {
     pub async fn run(self) {
         let mut random = self.host.rng();
         let mut turn = random.random_range(0..self.committee.size());
+        let mut last_probe = self.host.now();
         loop {
             let business = self.board.business();
             self.host.sleep(random.random_range(PROBE_PAUSES)).await;
             // A sheet is no question, but it is sent again for as long as it lacks receipts.
-            let is_waiting = self.board.has_questions() || self.board.business() != business;
-            if !is_waiting {
+            let has_spoken = self.board.business() != business;
+            let is_watched = self.silence.is_watched.swap(false, Relaxed);
+            if !has_spoken && !is_watched && !self.is_probe_due(last_probe) {
                 continue;
             }
+            last_probe = self.host.now();
             let reachable = self.board.reachable();
             turn += 1;
             if reachable.len() >= self.committee.quorum()
@@ -95,6 +129,16 @@ impl Prober {
         }
     }
 
+    fn is_probe_due(&self, last_probe: Time) -> bool {
+        if self.board.expects_answers() {
+            return true;
+        }
+        let Some(awaited) = self.board.first_awaited() else { return false };
+        let now = self.host.now();
+        let is_idle = self.subscription.is_idle_until(awaited, now + NEAR_THE_CLOSE);
+        !is_idle || now.since(last_probe) >= IDLE_PROBE_PAUSE
+    }
+
     fn is_overdue(&self, open: Window) -> bool {
         self.board.first_awaited().is_some_and(|awaited| awaited < open)
     }
@@ -112,6 +156,7 @@ impl Prober {
     async fn call_roll(&self) -> Window {
         let mut silent: BTreeSet<OperatorId> = self.committee.operators().collect();
         let mut roll = self.board.probe(silent.clone(), &Request::Calendar, is_calendar).pausing(BEAT..=BEAT);
+        *self.silence.called.lock() = Some(self.host.now());
         let late = self.host.now() + BEAT;
         let mut is_late = false;
         let mut open = Vec::new();
@@ -132,6 +177,7 @@ impl Prober {
             }
         }
         self.silence.set(BTreeSet::new());
+        *self.silence.called.lock() = None;
         open.sort_unstable();
         open[open.len() - self.committee.witnesses()]
     }

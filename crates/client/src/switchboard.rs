@@ -99,8 +99,9 @@ impl<Reply> Switchboard<Reply> {
         self.state.lock().lines.get(&operator).cloned()
     }
 
-    pub fn has_questions(&self) -> bool {
-        !self.state.lock().questions.is_empty()
+    /// Whether some question could be answered before any window closes.
+    pub fn expects_answers(&self) -> bool {
+        self.state.lock().questions.values().any(|question| question.due_after.is_none())
     }
 
     /// The earliest window that some question is waiting for.

@@ -2,6 +2,7 @@
 //!
 //! Every request may be repeated, and every reply says what it answers. A bidder believes a fact when
 //! enough operators agree that one is honest, and receipts and results by their signatures.
+//! A link is also a subscription: the gateway sends its calendar with the welcome, and again whenever it changes.
 //! Whatever can be large comes in [pages](crate::page).
 
 use crate::{
@@ -14,10 +15,10 @@ use crate::{
     results::{Attestation, Excerpt, SignedHead},
     sheet::{Refusal, Sheet, SheetId},
 };
-use bulkhead_primitives::{AuctionId, DeploymentId, Epoch, Party, Shard, Time, Window};
+use bulkhead_primitives::{AuctionId, DeploymentId, Digest, Epoch, Party, Shard, Time, Window};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 /// The largest request that a gateway takes.
 pub const MAX_REQUEST_BYTES: usize = 4 << 20;
@@ -35,11 +36,10 @@ pub enum Request {
     PadKeys {
         epoch: Epoch,
     },
-    /// A page of the listing, which starts at the auction `from`.
+    /// A round's epoch, how many auctions it has so far, and the parameters of these few, which are rising.
     Auctions {
         round: u64,
-        which: Interest,
-        from: AuctionId,
+        wanted: Vec<AuctionId>,
     },
     /// The party's own sheets. Those that come too late for a receipt are answered once the log has agreed.
     Submit(Vec<Sheet>),
@@ -63,6 +63,10 @@ pub enum Request {
     Page(PieceName),
     /// How many links of this party the gateway has, counting this one.
     Links,
+    /// A page of a listing. One operator is asked for it.
+    Selection(Selection),
+    /// Only the [hash](selection_digest) of that page. All are asked for it.
+    SelectionDigest(Selection),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -74,6 +78,32 @@ pub enum Interest {
     These(Vec<AuctionId>),
 }
 
+/// An auction's number, and its parameters.
+pub type Listed = (AuctionId, Vec<u64>);
+
+/// The first [page](crate::page::listing_page_length) of the auctions of interest in a range of a round's listing.
+///
+/// A listing only grows, and an operator answers only once it has the whole range. So all honest operators give the
+/// same page, however far each has got in the log.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Selection {
+    pub round: u64,
+    pub which: Interest,
+    pub range: Range<AuctionId>,
+}
+
+impl Selection {
+    /// Stands for it in a reply.
+    pub fn name(&self) -> Digest {
+        Digest::of("selection", self)
+    }
+}
+
+/// Covers the whole of a page, and so also what is not in it.
+pub fn selection_digest(auctions: &[Listed]) -> Digest {
+    Digest::of("selected auctions", auctions)
+}
+
 /// The most memory that the lists in one reply may take: enough for a million results, or two million auctions.
 pub const REPLY_LIST_BYTES_MAX: usize = 128 << 20;
 
@@ -83,6 +113,7 @@ pub enum Reply {
     Welcome(Box<Welcome>),
     /// To `Hello`: the operator knows no such deployment, or no party with this key in it.
     Unknown,
+    /// Comes unasked too.
     Calendar(Calendar),
     /// The operator's part of the party's pad keys, encoded. Empty for a past epoch whose seeds it lacks.
     PadKeys {
@@ -92,10 +123,10 @@ pub enum Reply {
     /// A round that closed several rounds ago has only its epoch left. Its auctions are in its results.
     Auctions {
         round: u64,
-        which: Interest,
-        from: AuctionId,
+        wanted: Vec<AuctionId>,
         epoch: Epoch,
-        auctions: Vec<(AuctionId, Vec<u64>)>,
+        listed: u32,
+        auctions: Vec<Listed>,
     },
     Receipt(Box<Receipt>),
     Refused {
@@ -126,6 +157,14 @@ pub enum Reply {
     Links(u32),
     /// Unasked: the open windows that close later than the schedule says, because of an outage, and when.
     ClosesMoved(Vec<(Window, Time)>),
+    Selection {
+        name: Digest,
+        auctions: Vec<Listed>,
+    },
+    SelectionDigest {
+        name: Digest,
+        digest: Digest,
+    },
 }
 
 /// What never changes about a party's place in a deployment.

@@ -6,6 +6,7 @@ mod early_head;
 mod exchange;
 mod pages;
 mod power_cut;
+mod quiet;
 
 use bulkhead_client::{Client, Config, Error, Fate, Focus, Order};
 use bulkhead_primitives::{OperatorId, Outcome, SecretKey, Signed, codec, merkle};

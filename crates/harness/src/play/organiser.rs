@@ -94,12 +94,11 @@ impl Play {
     }
 
     async fn await_schedule(&self, client: &Client) -> Schedule {
-        loop {
-            match client.calendar().await.schedule {
-                Schedule::BY_HAND => self.host.sleep(LEAD).await,
-                schedule => return schedule,
-            }
+        let mut calendar = client.calendar().await;
+        while calendar.schedule == Schedule::BY_HAND {
+            calendar = client.calendar_after(&calendar).await;
         }
+        calendar.schedule
     }
 
     /// Keeps start-up out of the first bids' waits. Nothing else depends on it.

@@ -44,7 +44,7 @@ fn twist(insider: &Insider, message: &mut Message) -> Option<()> {
         }
         Message::Note(Note::Intake(_, Intake::Page { ids, .. })) => ids.reverse(),
         Message::Note(Note::Intake(_, Intake::Sealed(seal))) => seal.book = Extent::of(&[]),
-        Message::Reply(Reply::Auctions { auctions, .. }) => {
+        Message::Reply(Reply::Auctions { auctions, .. } | Reply::Selection { auctions, .. }) => {
             auctions.iter_mut().flat_map(|(_, parameters)| parameters).for_each(|word| *word ^= 1);
         }
         Message::Reply(Reply::Results(excerpt)) => {

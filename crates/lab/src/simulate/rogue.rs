@@ -8,7 +8,7 @@ use bulkhead_engine::Seat;
 use bulkhead_host::{Dial, Event, Events, Host, Limits, LinkKind, Sender};
 use bulkhead_primitives::{Committee, Digest, OperatorId, Party, Shard, Window, codec};
 use bulkhead_protocol::{
-    bidder::{Interest, Reply, Request},
+    bidder::{Reply, Request},
     genesis::Contact,
     motion::Schedule,
     sheet::{Bid, Header},
@@ -103,8 +103,7 @@ impl Player {
     }
 
     async fn pad_keys(&mut self, round: u64) -> Option<(u32, PadKeys)> {
-        let listings =
-            self.ask(Request::Auctions { round, which: Interest::These(Vec::new()), from: 0 }).await;
+        let listings = self.ask(Request::Auctions { round, wanted: Vec::new() }).await;
         let epoch = listings.into_iter().find_map(|(_, reply)| match reply {
             Reply::Auctions { round: of, epoch, .. } if of == round => Some(epoch),
             _ => None,

@@ -3,14 +3,12 @@
 //! Questions about the ledger are answered here. The rest is about one shard, and goes to its post, on this
 //! worker or on a sibling. A request that cannot be answered yet is dropped, and the bidder asks again.
 
-use super::{Account, GREETING_BYTES, GREETING_TIME, Gateway, account::Outlet};
+use super::{Account, GREETING_BYTES, GREETING_TIME, Gateway, account::Outlet, listing, subscription};
 use crate::{view::View, worker::Worker};
 use bulkhead_host::{Incoming, Limits, Link, LinkKind, Sender};
-use bulkhead_primitives::{AuctionId, PublicKey, Shard, Window, codec};
+use bulkhead_primitives::{PublicKey, Shard, codec};
 use bulkhead_protocol::{
-    bidder::{Calendar, Interest, MAX_REQUEST_BYTES, Reply, Request, Welcome},
-    ledger::{Deployment, Stand},
-    page,
+    bidder::{MAX_REQUEST_BYTES, Reply, Request, Welcome, selection_digest},
     sheet::{Refusal, Sheet},
 };
 use std::{collections::BTreeMap, sync::Arc};
@@ -37,10 +35,7 @@ pub async fn attend(gateway: Arc<Gateway>, incoming: Incoming) {
         link.sender.send(frame);
     };
     answer(&welcome);
-    let moved_closes = worker.view().deployment(account.deployment).moved_closes();
-    if !moved_closes.is_empty() {
-        answer(&Reply::ClosesMoved(moved_closes));
-    }
+    subscription::open(&gateway, &account, &link.sender);
     while let Some(frame) = link.receiver.recv().await {
         account.charge_request(&frame);
         let debt = account.debt();
@@ -86,12 +81,7 @@ fn welcome(view: &View, deployment: &str, key: &PublicKey) -> Option<Welcome> {
 fn fact(view: &View, account: &Account, request: Request) -> Option<Reply> {
     let deployment = view.deployment(account.deployment);
     match request {
-        Request::Calendar => Some(Reply::Calendar(Calendar {
-            open: deployment.first_open(),
-            schedule: deployment.schedule,
-            moves: deployment.moves().clone(),
-            last_round: deployment.last_round(),
-        })),
+        Request::Calendar => Some(Reply::Calendar(subscription::calendar(deployment))),
         Request::PadKeys { epoch } => {
             let keys = match view.seeds.get(&epoch) {
                 Some(seeds) => codec::encode(&seeds.pad_keys(deployment.id, account.party)),
@@ -101,44 +91,17 @@ fn fact(view: &View, account: &Account, request: Request) -> Option<Reply> {
             Some(Reply::PadKeys { epoch, keys })
         }
         Request::Links => Some(Reply::Links(account.direct_links())),
-        Request::Auctions { round, which, from } => {
-            let stand = deployment.stand(Window { deployment: deployment.id, round, stage: 0 });
-            // A bidder that has been away for long still needs the epoch, to decrypt its results.
-            (stand != Stand::Future).then(|| {
-                let auctions = auctions(deployment, round, &which, from, account);
-                Reply::Auctions { round, which, from, epoch: deployment.epoch_of(round), auctions }
-            })
+        Request::Auctions { round, wanted } => listing::by_number(deployment, round, wanted),
+        Request::Selection(selection) => {
+            let auctions = listing::select(deployment, &selection, account)?;
+            Some(Reply::Selection { name: selection.name(), auctions })
+        }
+        Request::SelectionDigest(selection) => {
+            let auctions = listing::select(deployment, &selection, account)?;
+            Some(Reply::SelectionDigest { name: selection.name(), digest: selection_digest(&auctions) })
         }
         _ => None,
     }
-}
-
-/// One page. Auctions that are asked for by number cost nothing for the size of the round.
-fn auctions(
-    deployment: &Deployment,
-    round: u64,
-    which: &Interest,
-    from: AuctionId,
-    asker: &Account,
-) -> Vec<(AuctionId, Vec<u64>)> {
-    let listing = deployment.auctions(round);
-    let page_length = page::listing_page_length(&deployment.program.form);
-    if let Interest::These(these) = which {
-        let is_rising = these.is_sorted_by(|earlier, later| earlier < later);
-        let find = |auction: &AuctionId| Some((*auction, listing.get(*auction as usize)?.clone()));
-        if !is_rising {
-            return Vec::new();
-        }
-        return these.iter().filter(|auction| **auction >= from).filter_map(find).take(page_length).collect();
-    }
-    // Looking through the listing is work, however little it finds.
-    asker.charge(listing.len());
-    let is_wanted = |(_, parameters): &(AuctionId, &Vec<u64>)| {
-        *which == Interest::All
-            || deployment.program.form.parties(parameters).any(|party| party == asker.party)
-    };
-    let wanted = (0..).zip(listing).skip(from as usize).filter(is_wanted).take(page_length);
-    wanted.map(|(auction, parameters)| (auction, parameters.clone())).collect()
 }
 
 /// The shard that a request is about. For sheets, that of the first.

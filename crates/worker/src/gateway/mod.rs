@@ -6,8 +6,9 @@
 
 mod account;
 mod bidder;
-mod moves;
+mod listing;
 mod relay;
+mod subscription;
 
 pub use account::{Account, Allowance, Room};
 
@@ -49,7 +50,7 @@ impl Gateway {
 pub async fn listen(worker: Arc<Worker>, mut listener: Listener) {
     let gateway = Arc::new(Gateway { worker, accounts: Mutex::default(), siblings: Default::default() });
     let worker = &gateway.worker;
-    let _announcing = worker.host.spawn(moves::announce(gateway.clone()));
+    let _announcing = worker.host.spawn(subscription::announce(gateway.clone()));
     let mut links = BTreeMap::<Option<PublicKey>, VecDeque<Task>>::new();
     loop {
         let incoming = listener.accept().await;

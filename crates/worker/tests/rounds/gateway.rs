@@ -53,10 +53,16 @@ impl<'a> Caller<'a> {
         self.reply().await
     }
 
+    /// The next frame that is not the calendar, which comes unasked.
     async fn reply(&mut self) -> Option<Reply> {
-        let frame =
-            self.site.world.host().timeout(Duration::from_millis(500), self.link.receiver.recv()).await??;
-        Some(codec::decode(&frame).unwrap())
+        let host = self.site.world.host();
+        loop {
+            let frame = host.timeout(Duration::from_millis(500), self.link.receiver.recv()).await??;
+            match codec::decode(&frame).unwrap() {
+                Reply::Calendar(_) => {}
+                reply => return Some(reply),
+            }
+        }
     }
 
     /// The withdrawal of an offer that was never made, which changes no result.

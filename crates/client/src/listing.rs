@@ -1,0 +1,298 @@
+//! Finding out which auctions a round has.
+//!
+//! A few auctions are asked of every operator, and believed when t + 1 list them alike. More than a few come from
+//! one operator, while all are asked for the hash of the same [`Selection`]. A hash that t + 1 give is an honest
+//! one, and it covers the whole page, so the sender can neither forge an auction nor leave one out.
+
+use crate::{
+    Client,
+    facts::PATIENCE,
+    switchboard::{Answers, repeated},
+};
+use bulkhead_primitives::{AuctionId, Committee, Digest, Epoch, OperatorId};
+use bulkhead_protocol::{
+    bidder::{Interest, Listed, Reply, Request, Selection, selection_digest},
+    form::Giver,
+    page::listing_page_length,
+};
+use futures::{StreamExt, stream::FuturesUnordered};
+use rand::seq::SliceRandom;
+use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc, time::Duration};
+
+/// A round that opens late, after a stall, may have little of its window left.
+const LISTING_PAUSES: RangeInclusive<Duration> = Duration::from_millis(250)..=Duration::from_secs(1);
+const DIGEST_PAUSES: RangeInclusive<Duration> = Duration::from_millis(500)..=Duration::from_secs(2);
+const PAGE_PAUSES: RangeInclusive<Duration> = Duration::from_secs(2)..=Duration::from_secs(16);
+/// Up to so many auctions, seven copies cost less than the round trips that it takes to get just one.
+const FEW: usize = 128;
+/// How long one operator has to send a page, before another is asked as well.
+const HEDGE: Duration = Duration::from_millis(500);
+
+/// Some of a round's auctions, with their parameters.
+pub type Listing = BTreeMap<AuctionId, Arc<[u64]>>;
+
+/// What has been learnt of one round. A listing only grows, so none of it goes stale.
+pub(crate) struct Known {
+    epoch: Epoch,
+    auctions: Listing,
+    /// For `All` and `NamingMe`: every such auction below this number is here.
+    searched: BTreeMap<Interest, AuctionId>,
+}
+
+impl Client {
+    /// The auctions that this party can bid in.
+    pub fn interest(&self) -> Interest {
+        let party = self.party();
+        let mut givers = self.program().form.inputs.iter().flat_map(|input| &input.givers);
+        let bids_anywhere = givers.any(|giver| [Giver::Role(party.role), Giver::Only(party)].contains(giver));
+        if bids_anywhere { Interest::All } else { Interest::NamingMe }
+    }
+
+    /// How many auctions are listed so far, once the round takes bids.
+    pub async fn count_auctions(&self, round: u64) -> u32 {
+        self.ask_everyone(round, Vec::new(), Wait::ForQuorum).await
+    }
+
+    /// The auctions that are listed so far, once the round takes bids. Auctions that are asked for by number
+    /// are waited for a little, and left out if they are not listed by then.
+    pub async fn auctions(&self, round: u64, which: Interest) -> Listing {
+        if let Interest::These(wanted) = which {
+            return self.listing(round, &wanted).await.1;
+        }
+        let listed = self.count_auctions(round).await;
+        let searched =
+            self.0.listings.lock().get(&round).and_then(|known| known.searched.get(&which).copied());
+        let page_length = listing_page_length(&self.program().form);
+        let mut from = searched.unwrap_or(0);
+        while from < listed {
+            let page = self.select(Selection { round, which: which.clone(), range: from..listed }).await;
+            from = match page.last() {
+                Some((last, _)) if page.len() == page_length => last + 1,
+                _ => listed,
+            };
+            if let Some(known) = self.0.listings.lock().get_mut(&round) {
+                known.keep(page);
+                known.searched.insert(which.clone(), from);
+            }
+        }
+        let mut listing = self.known_auctions(round);
+        if which == Interest::NamingMe {
+            let form = &self.program().form;
+            listing.retain(|_, parameters| form.parties(parameters).any(|party| party == self.party()));
+        }
+        listing
+    }
+
+    /// Those of these auctions that are listed now. It asks only for what it does not know, and waits for no auction.
+    pub async fn listed_among(&self, round: u64, auctions: &[AuctionId]) -> Listing {
+        if let Some((_, found)) = self.recall(round, auctions)
+            && auctions.iter().all(|auction| found.contains_key(auction))
+        {
+            return found;
+        }
+        let count = self.count_auctions(round).await;
+        let listed: Vec<_> = auctions.iter().copied().filter(|auction| *auction < count).collect();
+        self.listing(round, &listed).await.1
+    }
+
+    /// Whether any auction of the round has been fetched.
+    pub fn knows_auctions(&self, round: u64) -> bool {
+        self.0.listings.lock().get(&round).is_some_and(|known| !known.auctions.is_empty())
+    }
+
+    /// Every auction of the round that has been fetched.
+    pub fn known_auctions(&self, round: u64) -> Listing {
+        self.0.listings.lock().get(&round).map(|known| known.auctions.clone()).unwrap_or_default()
+    }
+
+    /// A round's epoch, and those of these auctions that are listed. Asks only for what it does not know.
+    pub(crate) async fn listing(&self, round: u64, auctions: &[AuctionId]) -> (Epoch, Listing) {
+        let mut missing = auctions.to_vec();
+        if let Some((epoch, found)) = self.recall(round, auctions) {
+            missing.retain(|auction| !found.contains_key(auction));
+            if missing.is_empty() {
+                return (epoch, found);
+            }
+        }
+        missing.sort_unstable();
+        missing.dedup();
+        loop {
+            self.fetch_by_number(round, &missing).await;
+            if let Some(found) = self.recall(round, auctions) {
+                return found;
+            }
+        }
+    }
+
+    fn recall(&self, round: u64, auctions: &[AuctionId]) -> Option<(Epoch, Listing)> {
+        let listings = self.0.listings.lock();
+        let known = listings.get(&round)?;
+        let found =
+            auctions.iter().filter_map(|auction| Some((*auction, known.auctions.get(auction)?.clone())));
+        Some((known.epoch, found.collect()))
+    }
+
+    /// `wanted` is rising.
+    async fn fetch_by_number(&self, round: u64, wanted: &[AuctionId]) {
+        let page_length = listing_page_length(&self.program().form);
+        if wanted.len() <= FEW.min(page_length) {
+            self.ask_everyone(round, wanted.to_vec(), Wait::ForWanted).await;
+            return;
+        }
+        // Once the last is listed, so are the others.
+        let last = wanted[wanted.len() - 1..].to_vec();
+        let listed = self.ask_everyone(round, last, Wait::ForWanted).await;
+        for some in wanted.chunks(page_length) {
+            let page = self
+                .select(Selection { round, which: Interest::These(some.to_vec()), range: 0..listed })
+                .await;
+            if let Some(known) = self.0.listings.lock().get_mut(&round) {
+                known.keep(page);
+            }
+        }
+    }
+
+    /// Learns the round's epoch and these few auctions. Gives a count that some honest operator has reached.
+    async fn ask_everyone(&self, round: u64, wanted: Vec<AuctionId>, wait: Wait) -> u32 {
+        let committee = self.committee();
+        let host = &self.0.host;
+        let mut give_up = None;
+        let judge = |answers: &Answers<Reply>| {
+            let agreed = agree(answers, committee)?;
+            let has_quorum = answers.len() >= committee.quorum();
+            let is_done = match wait {
+                // Of fewer answers, the count could be a cheater's, which would hide the later auctions.
+                Wait::ForQuorum => has_quorum,
+                Wait::ForWanted if wanted.iter().all(|auction| agreed.has(*auction)) => true,
+                Wait::ForWanted => has_quorum && host.now() > *give_up.get_or_insert(host.now() + PATIENCE),
+            };
+            is_done.then_some(agreed)
+        };
+        let question = (round, wanted.clone());
+        let is_answer = move |reply: &Reply| match reply {
+            Reply::Auctions { round, wanted, .. } => *round == question.0 && *wanted == question.1,
+            _ => false,
+        };
+        let request = Request::Auctions { round, wanted: wanted.clone() };
+        let agreed = self.0.board.ask_all(&request, is_answer).pausing(LISTING_PAUSES).until(judge).await;
+        let nothing = Known { epoch: agreed.epoch, auctions: Listing::new(), searched: BTreeMap::new() };
+        self.0.listings.lock().entry(round).or_insert(nothing).keep(agreed.auctions);
+        agreed.listed
+    }
+
+    /// One page, from the first operator that sends what t + 1 vouch for.
+    async fn select(&self, selection: Selection) -> Vec<Listed> {
+        let name = selection.name();
+        let is_vouching =
+            move |reply: &Reply| matches!(reply, Reply::SelectionDigest { name: of, .. } if *of == name);
+        let mut vouching = self
+            .0
+            .board
+            .ask_all(&Request::SelectionDigest(selection.clone()), is_vouching)
+            .pausing(DIGEST_PAUSES);
+        let request = Request::Selection(selection);
+        let mut digests: BTreeMap<OperatorId, Digest> = BTreeMap::new();
+        let mut asked = Vec::new();
+        let mut fetching = FuturesUnordered::new();
+        let mut hedge = self.0.host.sleep(HEDGE);
+        let mut is_source_wanted = true;
+        loop {
+            let agreed = repeated(digests.values().copied(), self.committee().witnesses());
+            // Those who gave the right hash are up, and have the page. One of them is honest.
+            let mut sources: Vec<OperatorId> = digests.keys().copied().collect();
+            sources.retain(|operator| Some(digests[operator]) == agreed && !asked.contains(operator));
+            sources.shuffle(&mut self.0.host.rng());
+            if is_source_wanted && let Some(source) = sources.pop() {
+                asked.push(source);
+                fetching.push(self.page_from(source, &request, name));
+                hedge = self.0.host.sleep(HEDGE);
+                is_source_wanted = false;
+            }
+            tokio::select! {
+                biased;
+                Some(page) = fetching.next() => {
+                    let digest = selection_digest(&page);
+                    let vouched_by = digests.values().filter(|vouched| **vouched == digest).count();
+                    if vouched_by >= self.committee().witnesses() {
+                        return page;
+                    }
+                    is_source_wanted = true;
+                    // The honest may have forgotten the round meanwhile, and have another hash now.
+                    if sources.is_empty() && fetching.is_empty() {
+                        self.0.host.sleep(HEDGE).await;
+                        asked.clear();
+                    }
+                }
+                () = &mut hedge, if !is_source_wanted => is_source_wanted = true,
+                (operator, reply) = vouching.next() => {
+                    if let Reply::SelectionDigest { digest, .. } = &*reply {
+                        digests.insert(operator, *digest);
+                    }
+                }
+            }
+        }
+    }
+
+    async fn page_from(&self, operator: OperatorId, request: &Request, name: Digest) -> Vec<Listed> {
+        let is_page = move |reply: &Reply| matches!(reply, Reply::Selection { name: of, .. } if *of == name);
+        let (_, reply) = self.0.board.ask([operator], request, is_page).pausing(PAGE_PAUSES).next().await;
+        match &*reply {
+            // A longer page is false, and not worth copying.
+            Reply::Selection { auctions, .. }
+                if auctions.len() <= listing_page_length(&self.program().form) =>
+            {
+                auctions.clone()
+            }
+            _ => Vec::new(),
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+enum Wait {
+    ForQuorum,
+    /// Until the wanted auctions are listed, or a quorum have denied it for a while.
+    ForWanted,
+}
+
+impl Known {
+    fn keep(&mut self, auctions: Vec<Listed>) {
+        self.auctions.extend(auctions.into_iter().map(|(auction, parameters)| (auction, parameters.into())));
+    }
+}
+
+/// What t + 1 operators say of a round.
+struct Agreed {
+    epoch: Epoch,
+    listed: u32,
+    /// Rising.
+    auctions: Vec<Listed>,
+}
+
+impl Agreed {
+    fn has(&self, auction: AuctionId) -> bool {
+        auction < self.listed && self.auctions.binary_search_by_key(&auction, |listed| listed.0).is_ok()
+    }
+}
+
+fn agree(answers: &Answers<Reply>, committee: Committee) -> Option<Agreed> {
+    let mut epochs = Vec::new();
+    let mut counts = Vec::new();
+    let mut claims: Vec<&Listed> = Vec::new();
+    for reply in answers.values() {
+        let Reply::Auctions { epoch, listed, auctions, .. } = &**reply else { continue };
+        // An operator that names an auction twice must not count twice.
+        if auctions.is_sorted_by(|earlier, later| earlier.0 < later.0) {
+            epochs.push(*epoch);
+            claims.extend(auctions);
+        }
+        counts.push(*listed);
+    }
+    let epoch = repeated(epochs, committee.witnesses())?;
+    counts.sort_unstable();
+    let listed = counts[counts.len() - committee.witnesses()];
+    claims.sort();
+    let backed =
+        claims.chunk_by(|one, other| one == other).filter(|same| same.len() >= committee.witnesses());
+    Some(Agreed { epoch, listed, auctions: backed.map(|same| same[0].clone()).collect() })
+}

@@ -1,0 +1,194 @@
+//! The calendar, as the operators push it.
+//!
+//! Each gateway sends its calendar on a new link and after every change. The bidder keeps the last from each
+//! operator, and believes what t + 1 of them say. A link that has died in silence pushes nothing, so whoever waits
+//! for a change is watched over by the [prober](crate::probe).
+
+use crate::{Client, switchboard::repeated};
+use bulkhead_primitives::{Committee, OperatorId, Time, Window};
+use bulkhead_protocol::{
+    bidder::{Calendar, Reply, Request},
+    ledger::OPEN_ROUNDS,
+};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+pub(crate) struct Subscription {
+    committee: Committee,
+    state: Mutex<State>,
+    changed: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    /// What each operator last said, from the most recent back.
+    claims: Vec<(OperatorId, Calendar)>,
+    believed: Option<Calendar>,
+    /// No sheet of this round or a later one had been saved when this process started.
+    first_new_round: Option<u64>,
+    /// The program's, once it is known.
+    stages: Option<u8>,
+    /// The latest round in which this party is known to have a sheet.
+    last_bid_round: Option<u64>,
+}
+
+impl Subscription {
+    pub fn new(committee: Committee) -> Self {
+        Self { committee, state: Mutex::default(), changed: Notify::new() }
+    }
+
+    pub fn set_stages(&self, stages: u8) {
+        self.state.lock().stages = Some(stages);
+    }
+
+    pub fn note_sheet(&self, round: u64) {
+        let mut state = self.state.lock();
+        state.last_bid_round = state.last_bid_round.max(Some(round));
+    }
+
+    pub fn hear(&self, operator: OperatorId, calendar: Calendar) {
+        let mut state = self.state.lock();
+        state.claims.retain(|(other, _)| *other != operator);
+        state.claims.insert(0, (operator, calendar));
+        if state.claims.len() < self.committee.quorum() {
+            return;
+        }
+        let mut opens: Vec<Window> = state.claims.iter().map(|(_, claim)| claim.open).collect();
+        opens.sort_unstable();
+
+        // A saved sheet has a receipt from an honest operator of any quorum, and that one had seen its round open.
+        let first_new_round = opens[self.committee.quorum() - 1].round.saturating_add(OPEN_ROUNDS);
+        state.first_new_round = Some(first_new_round.min(state.first_new_round.unwrap_or(u64::MAX)));
+
+        // Some honest operator has got at least this far.
+        let open = opens[opens.len() - self.committee.witnesses()];
+        let Some(believed) = state.judge(open, self.committee.witnesses()) else { return };
+        if state.believed.as_ref() != Some(&believed) {
+            state.believed = Some(believed);
+            drop(state);
+            self.changed.notify_waiters();
+        }
+    }
+
+    /// Whether no earlier process of this party can have had a sheet saved in the round.
+    pub fn opened_after_start(&self, round: u64) -> bool {
+        self.state.lock().first_new_round.is_some_and(|first| round >= first)
+    }
+
+    /// Whether the party has no sheet in the window's round, and the window is not due to close before `time`.
+    pub fn is_idle_until(&self, window: Window, time: Time) -> bool {
+        let state = self.state.lock();
+        let (Some(calendar), Some(stages)) = (&state.believed, state.stages) else { return false };
+        if calendar.retired_before(window.round).is_some() {
+            return true;
+        }
+        if window < calendar.open || state.last_bid_round >= Some(window.round) {
+            return false;
+        }
+        // A window that is closed by hand may close at any moment.
+        let close = calendar.close_of(window, stages);
+        close != Time::NEVER && close > time
+    }
+
+    /// Waits for a calendar that passes the test.
+    async fn until(&self, is_wanted: impl Fn(&Calendar) -> bool) -> Calendar {
+        loop {
+            let changed = self.changed.notified();
+            let believed = self.state.lock().believed.clone();
+            if let Some(believed) = believed
+                && is_wanted(&believed)
+            {
+                return believed;
+            }
+            changed.await;
+        }
+    }
+}
+
+impl State {
+    fn judge(&self, open: Window, witnesses: usize) -> Option<Calendar> {
+        // Newest first, or cheaters could side with what an operator said before its link died, and undo a change.
+        let (schedule, moves) = (witnesses..=self.claims.len()).find_map(|recent| {
+            let closes = self.claims[..recent].iter().map(|(_, claim)| (claim.schedule, &claim.moves));
+            repeated(closes, witnesses)
+        })?;
+        // On fewer words than these, cheaters could tell a bidder to stop bidding.
+        let last_round = repeated(self.claims.iter().filter_map(|(_, claim)| claim.last_round), witnesses);
+        let mut calendar = Calendar { open, schedule, moves: moves.clone(), last_round };
+        // A close and a retirement are final, though an operator that has restarted may be behind.
+        if let Some(before) = &self.believed {
+            calendar.open = open.max(before.open);
+            calendar.last_round = before.last_round.or(last_round);
+        }
+        Some(calendar)
+    }
+}
+
+impl Client {
+    /// The schedule, the closes that outages have moved, and a window that some honest operator has seen open or
+    /// passed. This asks the operators, and waits until a quorum have answered.
+    pub async fn calendar(&self) -> Calendar {
+        let quorum = self.committee().quorum();
+        let asking = self.0.board.ask_all(&Request::Calendar, |reply| matches!(reply, Reply::Calendar(_)));
+        // Each answer has been through `hear` before it gets here.
+        asking.until(|answers| if answers.len() >= quorum { self.known_calendar() } else { None }).await
+    }
+
+    /// The calendar as the operators last told it. It is `None` only until a quorum have.
+    pub fn known_calendar(&self) -> Option<Calendar> {
+        self.0.subscription.state.lock().believed.clone()
+    }
+
+    /// Waits for the calendar to differ from `known`, without asking for it over and over.
+    pub async fn calendar_after(&self, known: &Calendar) -> Calendar {
+        // Nobody is asked. The question stands only so that the prober looks after the links meanwhile.
+        let _waiting = self.0.board.ask([], &Request::Calendar, |_| false).due_after(known.open);
+        self.0.subscription.until(|calendar| calendar != known).await
+    }
+
+    /// Whether this party is known to have a sheet in this round or a later one.
+    pub fn has_bid_since(&self, round: u64) -> bool {
+        self.0.subscription.state.lock().last_bid_round >= Some(round)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use bulkhead_protocol::{close::Moves, motion::Schedule};
+
+    fn calendar(round: u64, close_micros: u64) -> Calendar {
+        let schedule = Schedule { close: Time { unix_micros: close_micros }, ..Schedule::BY_HAND };
+        Calendar {
+            open: Window { round, ..Window::first(0) },
+            schedule,
+            moves: Moves::default(),
+            last_round: None,
+        }
+    }
+
+    #[test]
+    fn cheaters_cannot_undo_a_change_with_the_last_words_of_dead_links() {
+        let subscription = Subscription::new(Committee::Seven);
+        let hear = |operators: &[u8], calendar: Calendar| {
+            for operator in operators {
+                subscription.hear(OperatorId(*operator), calendar.clone());
+            }
+        };
+        hear(&[0, 1, 2, 3, 4, 5, 6], calendar(0, 100));
+        hear(&[4, 5, 6], calendar(1, 200));
+        hear(&[0, 1], calendar(0, 100));
+        assert_eq!(subscription.state.lock().believed, Some(calendar(1, 200)));
+    }
+
+    #[test]
+    fn a_round_is_new_only_if_a_whole_quorum_had_not_seen_it_open() {
+        let subscription = Subscription::new(Committee::Seven);
+        // Two cheaters and two that are behind say round 0. The fifth may have given a receipt in round 8.
+        for (operator, round) in [(0, 0), (1, 0), (2, 0), (3, 0), (4, 7)] {
+            subscription.hear(OperatorId(operator), calendar(round, 100));
+        }
+        assert!(!subscription.opened_after_start(8));
+        assert!(subscription.opened_after_start(9));
+    }
+}

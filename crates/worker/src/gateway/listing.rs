@@ -1,0 +1,70 @@
+//! Answering a bidder's questions about a round's auctions.
+
+use super::Account;
+use bulkhead_primitives::{AuctionId, Window};
+use bulkhead_protocol::{
+    bidder::{Interest, Listed, Reply, Selection},
+    ledger::{Deployment, Stand},
+    page::listing_page_length,
+};
+
+/// What copying and hashing one selected auction costs, reckoned in bytes.
+const AUCTION_BYTES: usize = 8;
+
+fn stand(deployment: &Deployment, round: u64) -> Stand {
+    deployment.stand(Window { deployment: deployment.id, round, stage: 0 })
+}
+
+/// Also for a round that is forgotten: a bidder that has been away for long needs the epoch, to decrypt its results.
+pub fn by_number(deployment: &Deployment, round: u64, wanted: Vec<AuctionId>) -> Option<Reply> {
+    if stand(deployment, round) == Stand::Future {
+        return None;
+    }
+    let listing = deployment.auctions(round);
+    let auctions = look_up(listing, &wanted, listing_page_length(&deployment.program.form));
+    let epoch = deployment.epoch_of(round);
+    Some(Reply::Auctions { round, wanted, epoch, listed: listing.len() as u32, auctions })
+}
+
+/// `None` until this operator has the whole range. Of a round that is forgotten, nothing is selected.
+pub fn select(deployment: &Deployment, selection: &Selection, asker: &Account) -> Option<Vec<Listed>> {
+    let Selection { round, which, range } = selection;
+    let listing = deployment.auctions(*round);
+    if listing.is_empty() && stand(deployment, *round) == Stand::Forgotten {
+        return Some(Vec::new());
+    }
+    let listing = listing.get(..range.end as usize)?;
+    let form = &deployment.program.form;
+    let page_length = listing_page_length(form);
+
+    let mut page = Vec::new();
+    if let Interest::These(wanted) = which {
+        page = look_up(listing, wanted, page_length);
+        page.retain(|(auction, _)| range.contains(auction));
+    } else {
+        let mut searched = 0;
+        for auction in range.clone() {
+            if page.len() == page_length {
+                break;
+            }
+            searched += 1;
+            let parameters = &listing[auction as usize];
+            if *which == Interest::All || form.parties(parameters).any(|party| party == asker.party) {
+                page.push((auction, parameters.clone()));
+            }
+        }
+        // Looking through the listing is work, however little it finds.
+        asker.charge(searched);
+    }
+    asker.charge(page.len() * (1 + form.parameters) * AUCTION_BYTES);
+    Some(page)
+}
+
+/// Costs nothing for the size of the round.
+fn look_up(listing: &[Vec<u64>], wanted: &[AuctionId], page_length: usize) -> Vec<Listed> {
+    if !wanted.is_sorted_by(|earlier, later| earlier < later) {
+        return Vec::new();
+    }
+    let find = |auction: &AuctionId| Some((*auction, listing.get(*auction as usize)?.clone()));
+    wanted.iter().filter_map(find).take(page_length).collect()
+}

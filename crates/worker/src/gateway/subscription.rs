@@ -1,0 +1,63 @@
+//! Telling bidders, unasked, of each change to the calendar: a window that has closed, a new schedule, a close that
+//! an outage has moved, a retirement. Nobody then needs to keep asking.
+
+use super::{Account, Gateway};
+use bulkhead_host::Sender;
+use bulkhead_primitives::{DeploymentId, codec};
+use bulkhead_protocol::{
+    bidder::{Calendar, Reply},
+    ledger::Deployment,
+};
+use bytes::Bytes;
+use std::{collections::BTreeMap, sync::Arc};
+
+pub fn calendar(deployment: &Deployment) -> Calendar {
+    Calendar {
+        open: deployment.first_open(),
+        schedule: deployment.schedule,
+        moves: deployment.moves().clone(),
+        last_round: deployment.last_round(),
+    }
+}
+
+fn announcement(deployment: &Deployment) -> Vec<Bytes> {
+    let mut frames = vec![codec::encode(&Reply::Calendar(calendar(deployment)))];
+    let moved_closes = deployment.moved_closes();
+    if !moved_closes.is_empty() {
+        frames.push(codec::encode(&Reply::ClosesMoved(moved_closes)));
+    }
+    frames
+}
+
+/// Tells a new link how things stand. It must be among the account's outlets already, so that it misses no change.
+pub(super) fn open(gateway: &Gateway, account: &Account, link: &Sender) {
+    // `announce` holds this lock too, so what it sends cannot be overtaken by something older from here.
+    let _accounts = gateway.accounts.lock();
+    for frame in announcement(gateway.worker.view().deployment(account.deployment)) {
+        account.charge(frame.len());
+        link.send(frame);
+    }
+}
+
+pub(super) async fn announce(gateway: Arc<Gateway>) {
+    let mut announced: BTreeMap<DeploymentId, Calendar> = BTreeMap::new();
+    let mut view = gateway.worker.view();
+    loop {
+        for deployment in view.ledger.deployments() {
+            let calendar = calendar(deployment);
+            if announced.get(&deployment.id) == Some(&calendar) {
+                continue;
+            }
+            announced.insert(deployment.id, calendar);
+            let frames = announcement(deployment);
+            for account in gateway.accounts.lock().values() {
+                if account.deployment == deployment.id {
+                    for frame in &frames {
+                        account.relay(frame);
+                    }
+                }
+            }
+        }
+        view = gateway.worker.view_after(&view).await;
+    }
+}
