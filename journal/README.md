@@ -103,3 +103,5 @@ If you read only five, read 01, 21, 33, 40 and 71.
 | [134](134-one-hop-to-the-bidder.md) | One hop from computed to verified |
 | [136](136-a-lab-where-everyone-is-apart.md) | A lab where everyone is apart |
 | [137](137-forecasting-the-wait.md) | Forecasting the wait |
+| [132](132-five-hops-to-agree.md) | Five hops from the close to the agreed set |
+| [133](133-how-long-to-wait-for-a-leader.md) | How long to wait for a leader |

@@ -5,7 +5,8 @@
 //! 2. **Copies** (`copies.rs`). Each operator follows the other books as they grow, and fetches any sheet
 //!    that it lacks, so that the close finds next to nothing left to do.
 //! 3. **The seal** (`sealing.rs`). At the close the book stops growing. Once four peers have signed that they
-//!    hold all of it, its seal goes to the log. The first five seals there make the agreed set.
+//!    hold all of it, its seal goes to the log. The first five seals there make the agreed set. Two shortcuts save
+//!    hops: everyone assembles everyone's seals (`assembly.rs`), and keeps sheets that come just late (`late.rs`).
 //! 4. **Coming back** (`recovery.rs`). After a restart the disk may be old or empty, so the operator adds
 //!    five peers' books to its own before it signs anything.
 //! 5. **Outages** (`outage.rs`). If bids could not be saved just before the close, the operator does not seal,
@@ -20,7 +21,9 @@
 //!
 //! Whatever promises that something is on disk rides on a [`Commit`], so it cannot get ahead of the sync.
 
+mod assembly;
 mod copies;
+mod late;
 mod messages;
 mod outage;
 mod quota;
@@ -36,6 +39,7 @@ pub use outage::{Heartbeat, SILENCE_MAX, Testimony};
 pub use recovery::Start;
 pub use sealing::AgreedSet;
 
+use assembly::Assembly;
 use bulkhead_primitives::{OperatorId, Party, SecretKey, Shard, codec};
 use bulkhead_protocol::{
     bidder::Reply,
@@ -47,6 +51,7 @@ use bulkhead_protocol::{
 };
 use bytes::Bytes;
 use copies::Copies;
+use late::LateSheets;
 use messages::Record;
 use outage::Outages;
 use rand_core::CryptoRng;
@@ -74,7 +79,10 @@ pub struct Seat {
 pub enum Effect {
     ToPeer(OperatorId, Message),
     ToBidder(Party, Reply),
+    /// Our own seal.
     ToLog(HeldSeal),
+    /// All the seals that the shard still lacks, whoever wrote them. For the next block, should we be its leader.
+    ToLeader(Vec<HeldSeal>),
     /// For the log, too.
     MoveClose(MoveClose),
     /// Once, after a restart: this disk again has all that the operator answers for in this window.
@@ -108,7 +116,9 @@ pub struct Intake {
     book: Book,
     copies: Copies,
     waiting: Waiting,
+    late: LateSheets,
     sealing: Sealing,
+    assembly: Assembly,
     outages: Outages,
     /// `None` once the operator may sign.
     recovery: Option<Recovery>,
@@ -136,7 +146,9 @@ impl Intake {
             book: Book::default(),
             copies: Copies::default(),
             waiting: Waiting::default(),
+            late: LateSheets::default(),
             sealing: Sealing::default(),
+            assembly: Assembly::default(),
             outages: Outages::default(),
             recovery: Recovery::after(start),
             took_grace: false,
@@ -249,17 +261,20 @@ impl Intake {
     pub fn committed(&mut self, commit: Commit, ledger: &Ledger) {
         self.book.synced = commit.book_sheets;
         self.give_receipts(commit.receipts, ledger);
+        self.note_own_holds(&commit.effects, ledger);
         self.effects.extend(commit.effects);
         self.advance(ledger);
     }
 
     /// Does whatever has become possible.
     fn advance(&mut self, ledger: &Ledger) {
+        self.take_in_late_sheets();
         self.complete_copies(ledger);
         self.finish_recovery(ledger);
         self.close_if_due(ledger);
         if self.recovery.is_none() {
             self.seal_and_hold(ledger);
+            self.submit_seals(ledger);
             self.settle(ledger);
         }
     }

@@ -16,7 +16,8 @@ pub struct BookName {
     pub life: Life,
 }
 
-/// Only holds and reports of an outage are signed. The rest is believed as far as its sender is, or is checked against a seal.
+/// Only seals, holds and reports of an outage are signed. The rest is believed as far as its sender is, or is checked
+/// against a seal.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
     /// Part of a book that is `sheets` long so far.
@@ -32,8 +33,8 @@ pub enum Message {
     },
     Sheets(Vec<Sheet>),
     WantSheets(Vec<SheetId>),
-    /// "I have closed. Tell me once you hold my book."
-    Sealed(Seal),
+    /// "I have closed. Tell everyone once you hold my book."
+    Sealed(Signed<Seal>),
     Held(Signed<Hold>),
     /// "I have restarted, and this is my new life."
     WantReport {

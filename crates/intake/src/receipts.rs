@@ -3,7 +3,10 @@
 //! Before the close, a receipt says that a sheet is in our book and on our disk. From the close on we say
 //! nothing until the log has fixed the set, and then give a receipt or a refusal that is final.
 
-use crate::{Effect, Intake, quota::Allowance};
+use crate::{
+    Effect, Intake,
+    quota::{Allowance, Usage},
+};
 use bulkhead_primitives::Party;
 use bulkhead_protocol::{
     bidder::Reply,
@@ -37,7 +40,12 @@ impl Intake {
         let mut unchecked = Vec::new();
         for sheet in sheets {
             match self.store.place(&sheet.id()) {
-                _ if !self.is_receipting() => self.put_off(sheet.party(), sheet.id()),
+                _ if !self.is_receipting() => {
+                    self.put_off(sheet.party(), sheet.id());
+                    if self.wants_late_sheet(&sheet.id()) {
+                        unchecked.push(sheet);
+                    }
+                }
                 Some(place) => self.enter(self.store.at(place).clone(), ledger),
                 None => unchecked.push(sheet),
             }
@@ -53,10 +61,16 @@ impl Intake {
 
     pub fn accept(&mut self, sheets: impl IntoIterator<Item = CheckedSheet>, ledger: &Ledger) {
         for sheet in sheets {
-            match self.is_receipting() {
-                true => self.enter(sheet, ledger),
-                false => self.put_off(sheet.header.party, sheet.id()),
+            if self.is_receipting() {
+                self.enter(sheet, ledger);
+            } else {
+                self.put_off(sheet.header.party, sheet.id());
+                self.keep_late_sheet(sheet, ledger);
             }
+        }
+        if self.sealing.closed {
+            // A hold may be waiting for one of these.
+            self.advance(ledger);
         }
         self.give_verdicts(ledger);
     }
@@ -75,7 +89,7 @@ impl Intake {
     fn enter(&mut self, sheet: CheckedSheet, ledger: &Ledger) {
         let (party, id) = (sheet.header.party, sheet.id());
         if !self.store.place(&id).is_some_and(|place| self.book.members.contains(place)) {
-            if let Some(reason) = self.objection(&sheet, ledger) {
+            if let Some(reason) = self.objection(&sheet, &self.book.usage, self.memory_bytes, ledger) {
                 // Another operator may take the sheet all the same, and then its sender must hear of it.
                 self.waiting.add(party, id);
                 return self.refuse(party, vec![id], reason);
@@ -86,15 +100,22 @@ impl Intake {
         self.next_commit.receipts.push((party, id));
     }
 
-    fn objection(&self, sheet: &CheckedSheet, ledger: &Ledger) -> Option<Refusal> {
+    /// Why the sheet may not join those that have used this much, out of this much memory.
+    pub(crate) fn objection(
+        &self,
+        sheet: &CheckedSheet,
+        usage: &Usage,
+        memory_bytes: u64,
+        ledger: &Ledger,
+    ) -> Option<Refusal> {
         let deployment = ledger.deployment(self.seat.shard.window.deployment);
         let admission = deployment.and_then(|deployment| deployment.admission(sheet.header.party));
         if sheet.header.shard != self.seat.shard {
             Some(Refusal::Malformed)
         } else if admission.is_none_or(|admission| admission.until_round.is_some()) {
             Some(Refusal::NoMoreReceipts)
-        } else if !self.book.usage.has_room(sheet, Allowance::RECEIPTS, ledger)
-            || !self.book.usage.has_share(sheet, self.memory_bytes, ledger)
+        } else if !usage.has_room(sheet, Allowance::RECEIPTS, ledger)
+            || !usage.has_share(sheet, memory_bytes, ledger)
         {
             Some(Refusal::OverQuota)
         } else {

@@ -7,7 +7,7 @@ use crate::{BookName, Effect, Intake, Message, copies::starts_with, store::Place
 use bulkhead_primitives::{OperatorId, Shard, Signed};
 use bulkhead_protocol::{
     ledger::{Ledger, Stand},
-    seal::{Extent, HeldSeal, Hold, Seal},
+    seal::{Extent, Hold, Seal},
     sheet::CheckedSheet,
 };
 use std::collections::BTreeMap;
@@ -29,8 +29,6 @@ pub struct AgreedSet {
 pub(crate) struct Sealing {
     pub closed: bool,
     own: Option<Signed<Seal>>,
-    /// Each peer's latest, oldest first.
-    holds: Vec<Signed<Hold>>,
     claims: BTreeMap<OperatorId, Claim>,
     /// The agreed set of this shard, once it is fixed and all here.
     pub counted: Option<Places>,
@@ -67,7 +65,8 @@ impl Intake {
         self.sealing.closed
     }
 
-    pub(crate) fn take_seal(&mut self, from: OperatorId, seal: Seal, ledger: &Ledger) {
+    pub(crate) fn take_seal(&mut self, from: OperatorId, signed: Signed<Seal>, ledger: &Ledger) {
+        let seal = signed.statement;
         let book = self.book_of(from, ledger);
         if (seal.shard, seal.life) != (self.seat.shard, book.life) {
             return;
@@ -78,20 +77,11 @@ impl Intake {
             None => {
                 self.copies.expect(book, seal.book.sheets);
                 self.sealing.claims.insert(from, Claim { seal, answer: Answer::NotYet });
+                // The link vouches for the claim. The signature matters only if we are to pass the seal on.
+                if signed.signer == from && signed.verify(ledger.roster()) {
+                    self.assembly.add_seal(signed);
+                }
             }
-        }
-    }
-
-    pub(crate) fn take_hold(&mut self, from: OperatorId, hold: Signed<Hold>, ledger: &Ledger) {
-        let Some(own) = &self.sealing.own else { return };
-        let expected =
-            Hold { author: self.seat.me, seal: own.statement, life: self.book_of(from, ledger).life };
-        let is_new = !self.sealing.holds.iter().any(|had| had.signer == from && had.statement == expected);
-        if is_new && hold.signer == from && hold.statement == expected && hold.verify(ledger.roster()) {
-            let was_held = self.held_seal(ledger).is_some();
-            self.sealing.holds.retain(|had| had.signer != from);
-            self.sealing.holds.push(hold);
-            self.effects.extend(self.held_seal(ledger).filter(|_| !was_held).map(Effect::ToLog));
         }
     }
 
@@ -103,7 +93,9 @@ impl Intake {
         if self.sealing.own.is_none() && self.book.synced == self.book.len() && self.is_seal_wanted(ledger) {
             let seal =
                 Seal { shard: self.seat.shard, life: self.seat.life, book: Extent::of(&self.book.ids) };
-            self.sealing.own = Some(Signed::new(seal, ledger.roster(), self.seat.me, &self.seat.key));
+            let seal = Signed::new(seal, ledger.roster(), self.seat.me, &self.seat.key);
+            self.assembly.add_seal(seal.clone());
+            self.sealing.own = Some(seal);
             self.announce_book(ledger);
             self.press_seal(ledger);
         }
@@ -127,35 +119,27 @@ impl Intake {
         let hold = Hold { author, seal: *seal, life: self.seat.life };
         let hold = Signed::new(hold, ledger.roster(), self.seat.me, &self.seat.key);
         *answer = Answer::Held(hold.clone());
-        self.send_hold(author, hold);
+        for peer in self.peers(ledger) {
+            self.send_hold(peer, hold.clone());
+        }
     }
 
-    fn send_hold(&mut self, author: OperatorId, hold: Signed<Hold>) {
-        self.next_commit.effects.push(Effect::ToPeer(author, Message::Held(hold)));
+    fn send_hold(&mut self, to: OperatorId, hold: Signed<Hold>) {
+        self.next_commit.effects.push(Effect::ToPeer(to, Message::Held(hold)));
     }
 
     /// Pushes our seal towards the log, for as long as it is wanted there.
     pub(crate) fn press_seal(&mut self, ledger: &Ledger) {
-        let Some(seal) = self.sealing.own.as_ref().map(|own| own.statement) else { return };
+        let Some(seal) = self.sealing.own.clone() else { return };
         if !self.is_seal_wanted(ledger) {
             return;
         }
         // Even a peer whose hold we have no need of may need to learn that we have closed.
-        self.peers(ledger).for_each(|peer| self.send(peer, Message::Sealed(seal)));
-        self.effects.extend(self.held_seal(ledger).map(Effect::ToLog));
+        self.peers(ledger).for_each(|peer| self.send(peer, Message::Sealed(seal.clone())));
+        self.assembly.submit_again();
     }
 
-    /// Takes the holds that have stood longest. A cheater can void its own by restarting before the log has
-    /// ordered the seal, but its next one then comes after the honest ones.
-    fn held_seal(&self, ledger: &Ledger) -> Option<HeldSeal> {
-        let needed = ledger.roster().committee().quorum() - 1;
-        let is_current = |hold: &&Signed<Hold>| hold.statement.life == self.book_of(hold.signer, ledger).life;
-        let mut holds: Vec<_> = self.sealing.holds.iter().filter(is_current).take(needed).cloned().collect();
-        holds.sort_unstable_by_key(|hold| hold.signer);
-        self.sealing.own.clone().filter(|_| holds.len() == needed).map(|seal| HeldSeal { seal, holds })
-    }
-
-    fn is_seal_wanted(&self, ledger: &Ledger) -> bool {
+    pub(crate) fn is_seal_wanted(&self, ledger: &Ledger) -> bool {
         !self.is_fixed(ledger) && ledger.seals(self.seat.shard).iter().all(|seal| seal.signer != self.seat.me)
     }
 
@@ -196,6 +180,7 @@ impl Intake {
             self.effects.push(Effect::Agreed(AgreedSet { shard, seals, books, sheets }));
         }
         (self.sealing.counted, self.sealing.handed_over) = (Some(counted), is_agreed);
+        self.late = Default::default();
         self.give_verdicts(ledger);
     }
 }

@@ -28,6 +28,8 @@ struct Bench {
     ledger: Ledger,
     nodes: Vec<Node>,
     in_flight: Vec<(OperatorId, OperatorId, Message)>,
+    /// What each operator would propose if it led the log.
+    offers: Vec<(OperatorId, Vec<HeldSeal>)>,
     tallies: BTreeMap<SheetId, Tally>,
     refusals: BTreeMap<SheetId, Refusal>,
     random: StdRng,
@@ -58,6 +60,7 @@ impl Bench {
             nodes: (0..7).map(node).collect(),
             ledger,
             in_flight: Vec::new(),
+            offers: Vec::new(),
             tallies: BTreeMap::new(),
             refusals: BTreeMap::new(),
             random: StdRng::seed_from_u64(seed),
@@ -124,6 +127,7 @@ impl Bench {
                     self.refusals.extend(sheets.into_iter().map(|id| (id, reason)));
                 }
                 Effect::ToLog(seal) => self.log(&Entry::Seal(seal)),
+                Effect::ToLeader(seals) => self.offers.push((OperatorId(operator as u8), seals)),
                 Effect::MoveClose(wanted) => self.log(&Entry::MoveClose(wanted)),
                 Effect::Agreed(set) => {
                     self.nodes[operator].agreed =
@@ -258,7 +262,11 @@ fn is_held(bench: &mut Bench, sheets: Vec<Sheet>) -> bool {
     holder.close(&bench.ledger);
     for message in [
         Message::Page { book, start: 0, ids, sheets: extent.sheets },
-        Message::Sealed(Seal { shard: SHARD, life: 0, book: extent }),
+        Message::Sealed(fixtures::sign(
+            &bench.ledger,
+            book.author,
+            Seal { shard: SHARD, life: 0, book: extent },
+        )),
         Message::Sheets(sheets),
     ] {
         holder.receive(book.author, message, &bench.ledger, &mut bench.random);
@@ -488,6 +496,7 @@ fn holders_still_have_a_book_after_a_power_cut_that_its_author_does_not_survive(
 }
 
 mod over_quota;
+mod shortcuts;
 
 /// Otherwise an honest operator that was cut off would take late bids, and vouch for those that cheaters took.
 #[test]

@@ -11,7 +11,7 @@ use bulkhead_lab::{
     simulate::{Cluster, Member, Scenario, Staged, stage},
 };
 use bulkhead_primitives::{OperatorId, Party, codec};
-use bulkhead_protocol::ledger::Entry;
+use bulkhead_protocol::ledger::{Entry, Rejection};
 use bulkhead_workload::Arbitrary;
 use std::time::Duration;
 
@@ -45,19 +45,34 @@ fn assert_both_are_named(staged: &Staged) {
     assert_eq!(staged.audits[0].1.named, CHEATERS.map(|operator| operator.to_string()));
 }
 
-/// How many such entries became final in the log and had no effect. Bytes that are no entry are `None`.
-fn rejected(staged: &Staged, is_such: impl Fn(Option<&Entry>) -> bool) -> usize {
+/// The entries that became final in the log and had no effect, each with the reason. Bytes that are no entry are `None`.
+fn rejections(staged: &Staged) -> Vec<Option<(Entry, Rejection)>> {
     let record = &staged.audits[0].0;
     let mut ledger = bulkhead_protocol::ledger::Ledger::new(record.genesis.statement.clone()).unwrap();
-    let entries = record.log.iter().flat_map(|next| next.entries()).map(|bytes| codec::decode(bytes).ok());
-    let is_rejected = |entry: &Option<Entry>| {
-        entry.as_ref().is_none_or(|entry| ledger.apply(entry).is_err()) && is_such(entry.as_ref())
-    };
-    entries.filter(is_rejected).count()
+    let mut rejections = Vec::new();
+    for bytes in record.log.iter().flat_map(|next| next.entries()) {
+        match codec::decode::<Entry>(bytes) {
+            Ok(entry) => {
+                if let Err(reason) = ledger.apply(&entry) {
+                    rejections.push(Some((entry, reason)));
+                }
+            }
+            Err(_) => rejections.push(None),
+        }
+    }
+    rejections
 }
 
-fn rejected_seals(staged: &Staged) -> usize {
-    rejected(staged, |entry| matches!(entry, Some(Entry::Seal(_))))
+/// Honest seals are rejected too, as `Repeated`: both the leader and the author put them in the log.
+fn rejected_seals(staged: &Staged, reason: Rejection, is_signer: impl Fn(&OperatorId) -> bool) -> usize {
+    let is_such = |(entry, why): &(Entry, Rejection)| {
+        *why == reason && matches!(entry, Entry::Seal(held) if is_signer(&held.seal.signer))
+    };
+    rejections(staged).into_iter().flatten().filter(is_such).count()
+}
+
+fn is_cheater(operator: &OperatorId) -> bool {
+    CHEATERS.contains(operator)
 }
 
 fn seals_of_cheaters(staged: &Staged) -> usize {
@@ -118,13 +133,13 @@ fn a_book_with_a_forged_copied_or_replayed_sheet_is_never_held() {
         (staged.took("cheated: had a book of its own making held"), seals_of_cheaters(&staged)),
         (0, 0)
     );
-    assert!(rejected_seals(&staged) > 0);
+    assert!(rejected_seals(&staged, Rejection::Unsigned, is_cheater) > 0);
 }
 
 #[test]
 fn early_seals_close_no_window_and_leave_no_bid_out() {
     let staged = withstands(Cheat::EarlySeal, &["cheated: sealed early"]);
-    assert!(rejected_seals(&staged) > 0 && seals_of_cheaters(&staged) > 0);
+    assert!(rejected_seals(&staged, Rejection::Unsigned, is_cheater) > 0 && seals_of_cheaters(&staged) > 0);
 }
 
 #[test]
@@ -136,17 +151,20 @@ fn of_two_sealed_books_everyone_finds_the_one_in_the_log() {
 #[test]
 fn a_seal_that_is_kept_back_changes_nothing_later() {
     let staged = withstands(Cheat::LateSeal, &["cheated: submitted a seal after the agreement"]);
-    assert!(rejected_seals(&staged) > 0 && seals_of_cheaters(&staged) == 0);
+    assert!(rejected_seals(&staged, Rejection::Repeated, is_cheater) > 0 && seals_of_cheaters(&staged) == 0);
 }
 
 #[test]
 fn holds_that_are_voided_cost_only_time() {
-    assert!(rejected_seals(&withstands(Cheat::Fickle, &["cheated: voided its own hold"])) > 0);
+    let staged = withstands(Cheat::Fickle, &["cheated: voided its own hold"]);
+    assert!(rejected_seals(&staged, Rejection::Superseded, |signer| !is_cheater(signer)) > 0);
 }
 
 #[test]
 fn a_leaders_rubbish_has_no_effect_and_what_it_leaves_out_gets_in() {
-    assert!(rejected(&withstands(Cheat::BadLeader, &["cheated: proposed rubbish"]), |_| true) > 0);
+    let staged = withstands(Cheat::BadLeader, &["cheated: proposed rubbish"]);
+    let is_rubbish = |rejection| !matches!(rejection, Some((Entry::Seal(_), Rejection::Repeated)));
+    assert!(rejections(&staged).into_iter().any(is_rubbish));
 }
 
 #[test]
@@ -177,7 +195,7 @@ fn nothing_counts_in_a_place_that_it_was_not_signed_for() {
 #[test]
 fn false_evidence_gets_into_the_log_and_names_nobody() {
     let staged = withstands(Cheat::Slander, &["cheated: submitted false evidence"]);
-    assert!(rejected(&staged, |entry| matches!(entry, Some(Entry::Evidence(_)))) > 0);
+    assert!(rejections(&staged).iter().any(|rejection| matches!(rejection, Some((Entry::Evidence(_), _)))));
     assert!(staged.audits[0].1.named.is_empty());
 }
 

@@ -150,6 +150,12 @@ impl Log {
         self.commands.send(Command::Submit(entry)).ok();
     }
 
+    /// Proposes these entries at once if we lead, or come to lead within a hop. Otherwise they are dropped. It is
+    /// for entries that others are submitting at this moment, and saves their way to us.
+    pub fn offer(&self, entries: Vec<Bytes>) {
+        self.commands.send(Command::Offer(entries)).ok();
+    }
+
     /// Votes in this epoch, unless it has ended, and in no other. See the crate's documentation for when
     /// that is safe.
     pub fn vote(&self, epoch: ConsensusEpoch) {

@@ -2,7 +2,7 @@
 //!
 //! An entry takes four hops: to the leader, the leader's block and vote, the votes to notarize, and the votes
 //! to finalize. Each of the last three waits for one sync. The shelf's sync overlaps the third hop, and the
-//! archive's follows delivery.
+//! archive's follows delivery. An entry that is offered to the leader itself saves the first hop.
 
 mod gossip;
 mod voting;
@@ -38,6 +38,7 @@ const TRAIL_MAX: usize = 64;
 
 pub(crate) enum Command {
     Submit(Bytes),
+    Offer(Vec<Bytes>),
     Vote(ConsensusEpoch),
     Read(View, oneshot::Sender<Vec<Final>>),
 }
@@ -69,6 +70,7 @@ pub(crate) struct Node {
     /// The frames of our last two votes, which may be for one view's block and the next one's.
     votes: [Option<Bytes>; 2],
     lead: Option<Lead>,
+    offer: Option<Offer>,
     /// What the engine has asked about blocks that we lack.
     questions: BTreeMap<Place, Vec<Question>>,
     /// A final block that we lack.
@@ -93,6 +95,13 @@ struct Lead {
     gathering: Option<Time>,
     /// When we propose even without any.
     stalled: Option<Time>,
+}
+
+/// Entries for a block of our own. See [`Log::offer`](crate::Log::offer).
+struct Offer {
+    entries: Vec<Bytes>,
+    /// By then their submitters' copies are in the pool.
+    expires: Time,
 }
 
 enum Question {
@@ -148,6 +157,7 @@ impl Node {
             trail: BTreeSet::new(),
             votes: [None, None],
             lead: None,
+            offer: None,
             questions: BTreeMap::new(),
             gap: None,
             config,
@@ -200,6 +210,7 @@ impl Node {
                     tracing::warn!(bytes = entry.len(), "an entry is over the log's limits, and was dropped");
                 }
             }
+            Command::Offer(entries) => self.take_offer(entries),
             Command::Vote(epoch) => self.allow_voting(epoch),
             Command::Read(after, answer) => {
                 let (archive, answer) = (self.disk.archive.clone(), |finals| drop(answer.send(finals)));
@@ -207,6 +218,20 @@ impl Node {
                     .spawn(async move { archive.send(Job::Read(after, Box::new(answer))).await.ok() })
                     .detach();
             }
+        }
+    }
+
+    fn take_offer(&mut self, mut entries: Vec<Bytes>) {
+        let now = self.host.now();
+        if let Some(earlier) = self.offer.take()
+            && now <= earlier.expires
+        {
+            entries.extend(earlier.entries);
+        }
+        let round_trip = self.peers.round_trip();
+        let expires = now + round_trip / 2 + self.pace.gathering(round_trip);
+        if !entries.is_empty() {
+            self.offer = Some(Offer { entries, expires });
         }
     }
 
@@ -292,17 +317,26 @@ impl Node {
     /// Proposes if we lead and it is time. Otherwise says when it will be.
     fn propose_if_due(&mut self) -> Time {
         self.lead.take_if(|lead| lead.turn.is_over());
+        self.offer.take_if(|offer| self.host.now() > offer.expires);
         let Some(Lead { turn, gathering, stalled }) = &mut self.lead else { return Time::NEVER };
+        if self.offer.is_some() {
+            let in_flight = self.chain.in_flight(turn.parent);
+            self.propose(in_flight);
+            return Time::NEVER;
+        }
         if self.pool.len() == 0 && turn.view.saturating_sub(self.chain.tip().view) <= BARREN_VIEWS_MAX {
             (*gathering, *stalled) = (None, None);
             return Time::NEVER;
         }
         let (now, round_trip) = (self.host.now(), self.peers.round_trip());
-        let (in_flight, patience) = (self.chain.in_flight(turn.parent), self.pace.least_patience(round_trip));
+        let in_flight = self.chain.in_flight(turn.parent);
+        let patience = self.pace.least_patience(self.peers.round_trips());
         // An empty block is only for when the one before it has not become final by itself.
         let (due, wait) = match self.pool.submitters_of_any_but(&in_flight)[..] {
             [] => (stalled, patience / 2),
             [only] if only == self.config.me => (gathering, self.pace.gathering(round_trip) + round_trip / 2),
+            // They have had a whole view to gather in.
+            _ if in_flight.is_empty() && self.pace.has_missed() => (gathering, Duration::ZERO),
             _ => (gathering, self.pace.gathering(round_trip)),
         };
         // The second bound is for a clock that was set back.
@@ -316,7 +350,9 @@ impl Node {
 
     fn propose(&mut self, in_flight: BTreeSet<Digest>) {
         let Some(Lead { turn, .. }) = self.lead.take() else { return };
-        let block = Block { view: turn.view, parent: turn.parent, entries: self.pool.fill_block(in_flight) };
+        let offered = self.offer.take().map_or(Vec::new(), |offer| offer.entries);
+        let entries = self.pool.fill_block(offered, in_flight);
+        let block = Block { view: turn.view, parent: turn.parent, entries };
         let place = block.place();
         self.broadcast(&Message::Block(block.clone()));
         turn.propose(place.digest);
@@ -329,12 +365,15 @@ impl Node {
         let Some(engine) = &self.engine else { return Time::NEVER };
         let (now, view) = (self.host.now(), self.pace.view());
         let has_block = self.chain.has_candidate_for(view);
+        let leader = leader(self.config.roster.committee(), view);
         let outlook = Outlook {
             now,
             has_work: has_block || self.pool.len() > 0,
             has_block,
-            leader_is_suspect: self.peers.is_suspect(leader(self.config.roster.committee(), view), now),
-            round_trip: self.peers.round_trip(),
+            leader_is_suspect: self.peers.is_suspect(leader, now),
+            leader_last_voted: self.peers.get(leader).map_or(now, |peer| peer.last_voted),
+            absent: self.peers.absent(),
+            round_trips: self.peers.round_trips(),
         };
         loop {
             match self.pace.poll(outlook) {

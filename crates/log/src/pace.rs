@@ -5,15 +5,18 @@
 //! give it a clock of our own. On that clock it gives up on a silent leader one tick into a view, gives up
 //! on the view after two, and repeats itself at each tick after that. We tick:
 //!
-//! - while there is work, once for each span of *patience*: two round trips, two flushes of our own
-//!   disk and some slack. A leader whose block has come is alive, and gets one span more;
+//! - while there is work, once for each span of *patience*: a round trip (the entry's way to the leader, and the
+//!   block's way back) and a margin. The margin is for jitter, for flushes and for busy processors. A leader
+//!   whose block has come is alive, and gets a margin more;
+//! - sooner in the view after the first that failed. Its leader has the entries already, so it gets one hop and the
+//!   margin, or the margin alone if it did not even vote against that view;
 //! - at once, work or no work, if the leader looks dead or slow, so an idle log waits at a good leader;
-//! - at once if t + 1 others have given up on the view, and at the next pulse if anyone has.
+//! - at once if too few voters are left for a quorum, and at the next pulse if anyone has given up on the view.
 //!
 //! Up to t views in a row may fail because of their leaders. If more do, the fault is in our guesses: the
 //! patience doubles with each, and after a full turn of leaders none is passed over any more.
 
-use crate::{Timing, View};
+use crate::{Timing, View, peers::RoundTrips};
 use bulkhead_primitives::{Committee, Time};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -31,6 +34,10 @@ pub(crate) struct Pace {
     ticks: u32,
     /// When the span that ends with the next tick began; `None` while there is no work.
     waiting_since: Option<Time>,
+    /// When the work began, or a block last became final if that is later.
+    working_since: Option<Time>,
+    /// Whether we had to tick, with work undone, in the view before this one.
+    follows_failure: bool,
     /// Views left with work undone since a block last became final.
     misses: usize,
     /// How long our disk has been taking, which is our best guess at the leader's.
@@ -46,7 +53,10 @@ pub(crate) struct Outlook {
     pub has_work: bool,
     pub has_block: bool,
     pub leader_is_suspect: bool,
-    pub round_trip: Duration,
+    pub leader_last_voted: Time,
+    /// How many peers are in no state to vote.
+    pub absent: usize,
+    pub round_trips: RoundTrips,
 }
 
 impl Pace {
@@ -57,6 +67,8 @@ impl Pace {
             view,
             ticks: 0,
             waiting_since: None,
+            working_since: None,
+            follows_failure: false,
             misses: 0,
             flush: Duration::ZERO,
             quitters: BTreeMap::new(),
@@ -76,6 +88,7 @@ impl Pace {
         if view <= self.view {
             return;
         }
+        self.follows_failure = self.ticks > 0 && self.waiting_since.is_some();
         self.misses += usize::from(self.waiting_since.is_some());
         (self.view, self.ticks, self.waiting_since) = (view, 0, None);
         self.quitters = self.quitters.split_off(&view);
@@ -87,6 +100,7 @@ impl Pace {
 
     pub fn finalized(&mut self) {
         self.misses = 0;
+        self.working_since = None;
     }
 
     /// The estimate rises quickly and falls slowly. One stall of the disk, or of the clock, counts for little.
@@ -105,14 +119,16 @@ impl Pace {
         self.quitters.get(&self.view).map_or(0, BTreeSet::len)
     }
 
-    fn patience(&self, round_trip: Duration) -> Duration {
-        let doublings = self.misses.saturating_sub(self.committee.faults()).min(DOUBLINGS_MAX);
-        self.least_patience(round_trip).saturating_mul(1 << doublings)
+    /// All that a leader may count on, since its voters may have seen fewer views fail than it has.
+    pub fn least_patience(&self, round_trips: RoundTrips) -> Duration {
+        round_trips.shortest.saturating_add(self.margin(round_trips))
     }
 
-    /// All that a leader may count on, since its voters may have seen fewer views fail than it has.
-    pub fn least_patience(&self, round_trip: Duration) -> Duration {
-        round_trip.saturating_add(self.flush).saturating_mul(2).saturating_add(self.timing.slack)
+    /// On a steady network a quarter of a round trip, and on an unsteady one up to a whole.
+    fn margin(&self, RoundTrips { shortest, longest }: RoundTrips) -> Duration {
+        let jitter = longest.saturating_sub(shortest).saturating_mul(2);
+        let for_network = jitter.clamp(shortest / 4, shortest);
+        for_network.saturating_add(2 * self.flush).saturating_add(self.timing.slack)
     }
 
     /// Entries come in bunches, so a leader waits this long after the first for the rest.
@@ -122,24 +138,49 @@ impl Pace {
 
     /// Whether to tick now. If not, when to ask again at the latest.
     pub fn poll(&mut self, outlook: Outlook) -> Result<(), Time> {
-        let Outlook { now, has_work, has_block, leader_is_suspect, round_trip } = outlook;
+        let Outlook { now, has_work, .. } = outlook;
         // `min` is for a clock that was set back.
         self.waiting_since = has_work.then(|| self.waiting_since.map_or(now, |since| since.min(now)));
-        let pass_over = leader_is_suspect && self.misses < self.committee.size();
-        let hopeless = self.ticks == 0 && (pass_over || self.quitters() >= self.committee.witnesses());
-        let patience = self.patience(round_trip);
-        let span = match self.ticks {
-            0 if has_block => patience.saturating_mul(2),
-            0 | 1 => patience,
-            _ => patience.max(self.timing.pulse),
-        };
-        let due = self.waiting_since.map_or(Time::NEVER, |since| since + span);
-        if !hopeless && now < due {
+        self.working_since = has_work.then(|| self.working_since.map_or(now, |since| since.min(now)));
+        let due = self.waiting_since.map_or(Time::NEVER, |since| since + self.span(outlook));
+        if !self.is_hopeless(outlook) && now < due {
             return Err(due);
         }
         self.ticks = self.ticks.saturating_add(1);
         self.waiting_since = has_work.then_some(now);
         Ok(())
+    }
+
+    /// How long it is from the last tick to the next.
+    fn span(&self, outlook: Outlook) -> Duration {
+        let margin = self.margin(outlook.round_trips);
+        let patience = self.least_patience(outlook.round_trips);
+        let doublings = self.misses.saturating_sub(self.committee.faults()).min(DOUBLINGS_MAX);
+        // Only while the failures may all be the leaders' own, so that a wrong guess here costs one view.
+        let is_second_try = self.follows_failure && (1..self.committee.faults()).contains(&self.misses);
+        // An honest leader voted against the last view at about the time that a quorum did.
+        let has_sat_out = self.working_since.is_some_and(|since| outlook.leader_last_voted < since);
+        let span = match self.ticks {
+            0 if outlook.has_block => patience.saturating_add(margin),
+            0 if is_second_try && has_sat_out => margin,
+            0 if is_second_try => margin.saturating_add(outlook.round_trips.shortest / 2),
+            _ => patience,
+        };
+        let span = span.saturating_mul(1 << doublings);
+        if self.ticks < 2 { span } else { span.max(self.timing.pulse) }
+    }
+
+    fn is_hopeless(&self, outlook: Outlook) -> bool {
+        let may_guess = self.misses < self.committee.size();
+        if self.ticks == 0 && outlook.leader_is_suspect && may_guess {
+            return true;
+        }
+        // With t operators away, one that has given up leaves the view a vote short.
+        let counts_absent = may_guess && outlook.has_work && self.quitters() > 0;
+        let absent = if counts_absent { outlook.absent } else { 0 };
+        // An engine that has the leader's vote gives up only at the second tick.
+        let ticks_needed = if outlook.has_block { 2 } else { 1 };
+        self.ticks < ticks_needed && self.quitters() + absent >= self.committee.witnesses()
     }
 
     /// Whether to tick at a pulse. A view that some have given up on may be short of a quorum when the next
@@ -160,7 +201,9 @@ mod tests {
         has_work: false,
         has_block: false,
         leader_is_suspect: false,
-        round_trip: Duration::ZERO,
+        leader_last_voted: Time::NEVER,
+        absent: 0,
+        round_trips: RoundTrips { shortest: Duration::ZERO, longest: Duration::ZERO },
     };
     const BUSY: Outlook = Outlook { has_work: true, ..IDLE };
 
@@ -186,6 +229,26 @@ mod tests {
         }
         pace.finalized();
         assert_eq!(pace.poll(BUSY), Err(BUSY.now + slack));
+    }
+
+    #[test]
+    fn with_two_away_one_that_gives_up_ends_the_view() {
+        let mut pace = pace();
+        let outlook = Outlook { has_block: true, absent: 2, ..BUSY };
+        assert!(pace.poll(outlook).is_err());
+        pace.quit(1, 0);
+        assert!(pace.poll(Outlook { absent: 1, ..outlook }).is_err());
+        assert_eq!([(); 3].map(|()| pace.poll(outlook).is_ok()), [true, true, false]);
+    }
+
+    #[test]
+    fn jitter_buys_a_leader_up_to_a_round_trip_more() {
+        let patience_ms = |longest_ms| {
+            let shortest = Duration::from_millis(60);
+            let longest = Duration::from_millis(longest_ms);
+            pace().least_patience(RoundTrips { shortest, longest }).as_millis()
+        };
+        assert_eq!([60, 75, 500].map(patience_ms), [87, 102, 132]);
     }
 
     #[test]

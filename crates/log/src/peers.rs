@@ -22,11 +22,20 @@ pub(crate) struct Peers {
     peers: BTreeMap<OperatorId, Peer>,
 }
 
+/// The recent round trips to the slowest of the nearest quorum. Cheaters cannot push either above an honest peer's.
+#[derive(Clone, Copy)]
+pub(crate) struct RoundTrips {
+    pub shortest: Duration,
+    pub longest: Duration,
+}
+
 #[derive(Default)]
 pub(crate) struct Peer {
     pub tip: Option<View>,
     pub voting: bool,
     pub last_vote: Option<Bytes>,
+    /// When that came.
+    pub last_voted: Time,
     /// Its latest frames for an engine that we have not started.
     pub early_frames: VecDeque<(ConsensusEpoch, Channel, Bytes)>,
     /// The latest first. Empty while there is no connection.
@@ -98,6 +107,16 @@ impl Peers {
     pub fn round_trip(&self) -> Duration {
         let quickest = self.peers.values().filter_map(|peer| peer.round_trips.iter().min().copied());
         self.slowest_needed(quickest).unwrap_or_default()
+    }
+
+    pub fn round_trips(&self) -> RoundTrips {
+        let longest = self.peers.values().filter_map(|peer| peer.round_trips.iter().max().copied());
+        RoundTrips { shortest: self.round_trip(), longest: self.slowest_needed(longest).unwrap_or_default() }
+    }
+
+    /// How many peers have lost their connection, or say that they do not vote.
+    pub fn absent(&self) -> usize {
+        self.peers.values().filter(|peer| !peer.voting).count()
     }
 
     /// Whether an operator is far later than a quorum is. By construction at most t are.

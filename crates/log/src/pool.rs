@@ -110,8 +110,16 @@ impl Pool {
 
     /// A block's worth of entries that are not `taken`: one from each account in turn, starting with ours,
     /// so that the largest entry gets in at the latest when its submitter leads.
-    pub fn fill_block(&self, mut taken: BTreeSet<Digest>) -> Vec<Bytes> {
+    ///
+    /// What was `offered` comes before all those, so that no entry of the same block can make it stale.
+    pub fn fill_block(&self, offered: Vec<Bytes>, mut taken: BTreeSet<Digest>) -> Vec<Bytes> {
         let (mut entries, mut room) = (Vec::new(), BLOCK_BYTES_MAX);
+        for entry in offered {
+            if weight(&entry) <= room && taken.insert(entry_digest(&entry)) {
+                room -= weight(&entry);
+                entries.push(entry);
+            }
+        }
         let longest = self.accounts.iter().map(|account| account.queue.len()).max().unwrap_or(0);
         let in_turn = self.accounts.iter().cycle().skip(self.me.index()).take(self.accounts.len());
         for rank in 0..longest {
@@ -187,7 +195,7 @@ mod tests {
 
         let seal = Bytes::from_static(b"seal");
         assert!(pool.add(PEER, 0, seal.clone(), Time::default()));
-        assert!(pool.fill_block(BTreeSet::new()).contains(&seal));
+        assert!(pool.fill_block(Vec::new(), BTreeSet::new()).contains(&seal));
 
         pool.settle(&settled_at(1, (0..100).map(junk).collect()));
         assert!(!pool.add(FLOODER, 1, junk(200), Time::default()), "only time refills an account");

@@ -6,6 +6,7 @@
 use crate::{
     ledger::{Entry, Snapshot},
     results::{Attestation, Cleared, Publication},
+    seal::HeldSeal,
 };
 use bulkhead_primitives::{Certificate, DeploymentId, Digest, Epoch, OperatorId, Window};
 use bytes::Bytes;
@@ -82,6 +83,8 @@ pub enum Report {
     Serving(Vec<(DeploymentId, u16)>),
     /// Once a second.
     Alive(Counters),
+    /// All the seals that one shard still lacks, for the next block if this operator leads it. Sent once.
+    Seals(Vec<HeldSeal>),
 }
 
 /// What a worker process has done since it started.

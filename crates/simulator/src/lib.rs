@@ -110,6 +110,11 @@ impl World {
         self.wires.set_weather(weather);
     }
 
+    /// Says how long a frame takes from the machine of one name to that of another, on top of the weather's delay.
+    pub fn set_distances(&self, distance: impl Fn(&str, &str) -> Duration + Send + 'static) {
+        self.wires.set_distances(Box::new(distance));
+    }
+
     /// Loses all that `from` sends to `to`, until as many calls of [`Self::mend`] as of this.
     pub fn cut(&self, from: &Machine, to: &Machine) {
         self.wires.change_cuts(from.name(), to.name(), 1);

@@ -58,8 +58,12 @@ impl Weather {
     };
 }
 
+/// How long a frame takes from the machine of one name to that of another, on top of the weather's delay.
+pub type Distances = Box<dyn Fn(&str, &str) -> Duration + Send>;
+
 pub struct Wires {
     pub executor: Arc<Executor>,
+    distances: Mutex<Distances>,
     state: Mutex<State>,
 }
 
@@ -90,7 +94,16 @@ impl Wires {
         let (local_weather, cuts, dark, homes, listeners, displaced, resets) = Default::default();
         let state =
             State { weather: Weather::CALM, local_weather, cuts, dark, homes, listeners, displaced, resets };
-        Self { executor, state: Mutex::new(state) }
+        let distances: Distances = Box::new(|_, _| Duration::ZERO);
+        Self { executor, distances: Mutex::new(distances), state: Mutex::new(state) }
+    }
+
+    pub fn set_distances(&self, distances: Distances) {
+        *self.distances.lock() = distances;
+    }
+
+    pub fn distance(&self, from: &str, to: &str) -> Duration {
+        self.distances.lock()(from, to)
     }
 
     pub fn set_weather(&self, weather: Weather) {

@@ -120,7 +120,8 @@ impl Outward {
         let mut flow = self.pipe.flow.lock();
         let first = flow.latest.is_none();
         let lost = cut || executor.chance(weather.loss);
-        let arrival = executor.elapsed() + executor.span_in(&weather.delay);
+        let distance = self.port.wires.distance(&self.port.machine, &self.far.machine);
+        let arrival = executor.elapsed() + distance + executor.span_in(&weather.delay);
         // A machine that has come back answers the first frame of an old connection with a reset.
         let is_disowned =
             !lost && !self.far.process.is_alive() && self.far.wires.is_listening(&self.far.machine);
@@ -185,6 +186,7 @@ impl Drop for Outward {
         let unnoticed = !process.is_alive() && executor.chance(0.5);
         let delay = if unnoticed { Duration::ZERO..NOTICE_MAX } else { wires.weather_of(machine).delay };
         let latest = self.pipe.flow.lock().latest.unwrap_or_default();
-        self.pipe.end_at(latest.max(executor.elapsed() + executor.span_in(&delay)));
+        let distance = wires.distance(machine, &self.far.machine);
+        self.pipe.end_at(latest.max(executor.elapsed() + distance + executor.span_in(&delay)));
     }
 }

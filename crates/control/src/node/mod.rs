@@ -5,6 +5,7 @@ mod epochs;
 mod motions;
 mod publishing;
 mod rejoining;
+mod seals;
 mod workers;
 
 use crate::{
@@ -26,6 +27,7 @@ use epochs::Epochs;
 use motions::Motions;
 use publishing::Series;
 use rejoining::Rejoin;
+use seals::AssembledSeals;
 use std::{collections::BTreeMap, convert::Infallible, time::Duration};
 use workers::Workers;
 
@@ -43,6 +45,7 @@ pub(crate) struct Node {
     rejoin: Rejoin,
     epochs: Epochs,
     motions: Motions,
+    assembled: AssembledSeals,
     workers: Workers,
     series: BTreeMap<DeploymentId, Series>,
     /// What each peer last said of its deployments, and when.
@@ -88,6 +91,7 @@ impl Node {
             rejoin,
             epochs: Epochs::new(seat.host.now()),
             motions: Motions::default(),
+            assembled: AssembledSeals::default(),
             workers: Workers::new(&seat, &vault.contents.layout),
             genesis: founded.genesis,
             standings: BTreeMap::new(),

@@ -269,6 +269,7 @@ impl Node {
                     link.send(&Feed::Attested(attestation.into()));
                 }
             }
+            Some(Report::Seals(seals)) => self.take_seals(seals),
             Some(Report::Cleared(certificate)) => self.take_cleared(certificate).await?,
             Some(Report::WantPublished { from, index: shard }) => {
                 let publications = self.publications(from, shard).await?;

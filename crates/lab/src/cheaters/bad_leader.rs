@@ -5,6 +5,7 @@
 
 use crate::intercept::{Insider, Line, Meddler, Message};
 use bulkhead_log::Message as Log;
+use bulkhead_protocol::feed::Report;
 use bytes::Bytes;
 use rand::{RngExt, seq::IndexedRandom};
 
@@ -17,6 +18,9 @@ pub struct BadLeader {
 
 impl Meddler for BadLeader {
     fn incoming(&mut self, insider: &mut Insider, _: &Line, message: Message) -> Vec<Message> {
+        if let Message::Report(Report::Seals(_)) = message {
+            return vec![];
+        }
         let Message::Log(Log::Entry { entry, .. }) = message else { return vec![message] };
         if self.seen.contains(&entry) {
             return vec![];

@@ -38,10 +38,10 @@ impl Book {
 
     /// Sends a peer all that it needs to hold the book.
     pub fn show(&self, insider: &Insider, peer: OperatorId) {
-        let seal @ Seal { shard, life, book: Extent { sheets, .. } } = self.seal.statement;
+        let Seal { shard, life, book: Extent { sheets, .. } } = self.seal.statement;
         let book = BookName { author: insider.me, life };
         let page = Intake::Page { book, start: 0, ids: self.ids.clone(), sheets };
-        for message in [page, Intake::Sealed(seal), Intake::Sheets(self.sheets.clone())] {
+        for message in [page, Intake::Sealed(self.seal.clone()), Intake::Sheets(self.sheets.clone())] {
             insider.tell(peer, shard, Note::Intake(shard.window, message));
         }
     }
@@ -78,7 +78,7 @@ impl Books {
                 sheets.iter().for_each(|sheet| self.keep(sheet))
             }
             (Message::Note(Note::Intake(_, Intake::Sealed(seal))), Peer::Operator(author)) => {
-                hold_unseen(insider, *author, *seal);
+                hold_unseen(insider, *author, seal.statement);
             }
             (Message::Note(Note::Intake(_, Intake::Held(hold))), _) => self.take_hold(insider, hold),
             _ => {}
@@ -102,7 +102,8 @@ impl Books {
         let (seal, quorum) =
             (hold.statement.seal, insider.ledger.as_ref().map(|it| it.roster().committee().quorum()));
         for book in self.sealed.get_mut(&seal.shard).into_iter().flatten() {
-            let is_needed = book.seal.statement == seal && Some(book.holds.len() + 1) < quorum;
+            let is_ours = hold.statement.author == insider.me && book.seal.statement == seal;
+            let is_needed = is_ours && Some(book.holds.len() + 1) < quorum;
             if is_needed
                 && book.holds.insert(hold.signer, hold.clone()).is_none()
                 && Some(book.holds.len() + 1) == quorum
@@ -117,7 +118,9 @@ impl Books {
 pub fn hold_unseen(insider: &Insider, author: OperatorId, seal: Seal) -> Option<()> {
     let life = insider.ledger.as_ref()?.life(Scope::of(seal.shard), insider.me);
     let hold = insider.sign(Hold { author, seal, life })?;
-    insider.tell(author, seal.shard, Note::Intake(seal.shard.window, Intake::Held(hold)));
+    for peer in insider.peers() {
+        insider.tell(peer, seal.shard, Note::Intake(seal.shard.window, Intake::Held(hold.clone())));
+    }
     Some(())
 }
 
@@ -126,7 +129,7 @@ pub fn is_about_true_book(message: &Message) -> bool {
     matches!(
         message,
         Message::Note(Note::Intake(_, Intake::Page { .. } | Intake::Sealed(_) | Intake::Sheets(_)))
-            | Message::Report(Report::Submit(Entry::Seal(_)))
+            | Message::Report(Report::Submit(Entry::Seal(_)) | Report::Seals(_))
     )
 }
 
@@ -134,7 +137,7 @@ pub fn is_about_true_book(message: &Message) -> bool {
 pub fn closing(line: &Line, message: &Message) -> Option<(Shard, OperatorId)> {
     match (message, &line.peer) {
         (Message::Note(Note::Intake(_, Intake::Sealed(seal))), Peer::Operator(peer)) => {
-            Some((seal.shard, *peer))
+            Some((seal.statement.shard, *peer))
         }
         _ => None,
     }

@@ -2,7 +2,7 @@
 //!
 //! A seal that rests on that hold is then refused by the log, if the announcement gets there first.
 
-use super::books::hold_unseen;
+use super::books::{closing, hold_unseen};
 use crate::intercept::{Insider, Line, Meddler, Message, Peer};
 use bulkhead_intake::Message as Intake;
 use bulkhead_primitives::Shard;
@@ -21,8 +21,16 @@ impl Meddler for Fickle {
             (&message, &line.peer)
         {
             insider.confess("voided its own hold");
-            announce_a_life(insider, seal.shard);
-            hold_unseen(insider, *author, *seal);
+            announce_a_life(insider, seal.statement.shard);
+            hold_unseen(insider, *author, seal.statement);
+        }
+        vec![message]
+    }
+
+    /// An announcement that leaves at the close is a hop ahead of any hold, and so of the leader's own assembly.
+    fn outgoing(&mut self, insider: &mut Insider, line: &Line, message: Message) -> Vec<Message> {
+        if let Some((shard, _)) = closing(line, &message) {
+            announce_a_life(insider, shard);
         }
         vec![message]
     }

@@ -6,7 +6,7 @@
 use crate::intercept::{Insider, Line, Meddler, Message};
 use bulkhead_intake::Message as Intake;
 use bulkhead_log::Message as Log;
-use bulkhead_primitives::codec;
+use bulkhead_primitives::{Digest, codec};
 use bulkhead_protocol::{feed::Report, ledger::Entry, seal::HeldSeal};
 use bulkhead_worker::wire::Note;
 
@@ -17,6 +17,9 @@ pub struct LateSeal {
 
 impl Meddler for LateSeal {
     fn incoming(&mut self, _: &mut Insider, _: &Line, message: Message) -> Vec<Message> {
+        if let Message::Report(Report::Seals(_)) = message {
+            return vec![];
+        }
         let Message::Report(Report::Submit(Entry::Seal(seal))) = message else { return vec![message] };
         self.kept.retain(|kept| kept.seal != seal.seal);
         self.kept.push(seal);
@@ -26,6 +29,11 @@ impl Meddler for LateSeal {
     fn outgoing(&mut self, insider: &mut Insider, _: &Line, message: Message) -> Vec<Message> {
         match message {
             Message::Note(Note::Intake(_, Intake::Held(_))) => vec![],
+            Message::Note(Note::Intake(window, Intake::Sealed(mut seal))) => {
+                // Peers still hold the book, but with this signature none of them can put the seal in the log.
+                seal.signature = insider.identity.key.sign(&Digest::ZERO);
+                vec![Message::Note(Note::Intake(window, Intake::Sealed(seal)))]
+            }
             Message::Log(Log::Pulse(ref pulse)) => {
                 let is_over = |held: &mut HeldSeal| {
                     let window = held.seal.statement.shard.window;

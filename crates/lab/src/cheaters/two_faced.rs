@@ -8,7 +8,7 @@ use bulkhead_primitives::{Digest, Party, codec};
 use bulkhead_protocol::{
     bidder::Reply,
     results::{Cleared, Excerpt, Head},
-    seal::Extent,
+    seal::{Extent, Seal},
 };
 use bulkhead_worker::wire::Note;
 
@@ -43,7 +43,9 @@ fn twist(insider: &Insider, message: &mut Message) -> Option<()> {
             *vote = insider.sign(Cleared { results: Digest::ZERO, ..vote.statement.clone() })?;
         }
         Message::Note(Note::Intake(_, Intake::Page { ids, .. })) => ids.reverse(),
-        Message::Note(Note::Intake(_, Intake::Sealed(seal))) => seal.book = Extent::of(&[]),
+        Message::Note(Note::Intake(_, Intake::Sealed(seal))) => {
+            *seal = insider.sign(Seal { book: Extent::of(&[]), ..seal.statement })?;
+        }
         Message::Reply(Reply::Auctions { auctions, .. } | Reply::Selection { auctions, .. }) => {
             auctions.iter_mut().flat_map(|(_, parameters)| parameters).for_each(|word| *word ^= 1);
         }

@@ -119,7 +119,8 @@ impl Listener {
             Message::Feed(_, Feed::Start { .. } | Feed::Entry(_)) => {
                 self.checker.note_open_windows(ledger, now)
             }
-            Message::Note(Note::Intake(window, Intake::Sealed(seal))) => {
+            Message::Note(Note::Intake(window, Intake::Sealed(signed))) => {
+                let seal = &signed.statement;
                 self.checker.check_least_time(*window, ledger, now)?;
                 match self.seals.get(&seal.shard) {
                     Some((earlier, _)) if earlier.life == seal.life => {

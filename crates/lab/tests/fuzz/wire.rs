@@ -86,6 +86,7 @@ fn sign_again(insider: &Insider, message: &mut Message) -> Option<()> {
     match message {
         Message::Control(Control::Head(head)) => sign(insider, head),
         Message::Note(Note::Vote(vote)) => sign(insider, vote),
+        Message::Note(Note::Intake(_, Intake::Sealed(seal))) => sign(insider, seal),
         Message::Note(Note::Intake(_, Intake::Held(hold))) => sign(insider, hold),
         Message::Reply(Reply::Receipt(receipt)) => sign(insider, &mut receipt.promise),
         Message::Joint(_, Joint::Vector { name, signature, shares }) => {

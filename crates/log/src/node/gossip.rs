@@ -80,6 +80,7 @@ impl Node {
         }
         if channel == Channel::Votes && frame.len() <= VOTE_BYTES_MAX {
             peer.last_vote = Some(frame.clone());
+            peer.last_voted = self.host.now();
         }
         match &self.engine {
             Some(engine) if epoch == ours => engine.hear(from, channel, frame),

@@ -256,7 +256,9 @@ impl Driver {
             Effect::ToBidder(_, Reply::Receipt(receipt)) => {
                 self.receipt = Some(Receipt::of(&receipt.promise))
             }
-            Effect::ToPeer(_, Message::Sealed(seal)) => self.has_sealed_empty |= seal.book.sheets == 0,
+            Effect::ToPeer(_, Message::Sealed(seal)) => {
+                self.has_sealed_empty |= seal.statement.book.sheets == 0
+            }
             Effect::ToPeer(_, Message::Report(report)) => {
                 let has_sheet = report.my_sheets > 0;
                 self.testimony =

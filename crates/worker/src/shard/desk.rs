@@ -225,6 +225,7 @@ impl Clerk {
                     tracing::debug!(shard = %post.shard(window), "our seal is held");
                     post.worker.report(&Report::Submit(Entry::Seal(seal)));
                 }
+                Effect::ToLeader(seals) => post.worker.report(&Report::Seals(seals)),
                 Effect::MoveClose(wanted) => post.worker.report(&Report::Submit(Entry::MoveClose(wanted))),
                 Effect::Recovered => {
                     if self.intake.took_grace() {

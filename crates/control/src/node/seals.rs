@@ -1,0 +1,41 @@
+//! The seals that our workers have assembled, for a block of our own.
+//!
+//! Their authors submit them too, so all of this may be lost at the price of one hop.
+
+use super::Node;
+use bulkhead_primitives::{Shard, codec};
+use bulkhead_protocol::{
+    ledger::{Entry, Ledger, Stand},
+    seal::HeldSeal,
+};
+use std::collections::BTreeMap;
+
+/// For each shard, all that it lacked when its worker spoke.
+#[derive(Default)]
+pub(super) struct AssembledSeals(BTreeMap<Shard, Vec<HeldSeal>>);
+
+impl Node {
+    /// Offers a window's seals to the log once they would fix every shard. A block with only some of them would
+    /// leave the rest to the next leader, two hops later.
+    pub(super) fn take_seals(&mut self, seals: Vec<HeldSeal>) {
+        let Some(shard) = seals.first().map(|held| held.seal.statement.shard) else { return };
+        let Some(deployment) = self.ledger.deployment(shard.window.deployment) else { return };
+        let assembled = &mut self.assembled.0;
+        assembled.insert(shard, seals);
+        assembled.retain(|shard, _| lacks_seals(*shard, &self.ledger));
+
+        let shards = (0..deployment.program.shards).map(|index| shard.window.shard(index));
+        let unfixed: Vec<_> = shards.filter(|shard| lacks_seals(*shard, &self.ledger)).collect();
+        if !unfixed.iter().all(|shard| assembled.contains_key(shard)) {
+            return;
+        }
+        let seals = unfixed.iter().filter_map(|shard| assembled.remove(shard)).flatten();
+        let entries = seals.map(Entry::Seal).filter(|entry| self.ledger.allows(entry).is_ok());
+        self.log.offer(entries.map(|entry| codec::encode(&entry)).collect());
+    }
+}
+
+fn lacks_seals(shard: Shard, ledger: &Ledger) -> bool {
+    let stand = ledger.deployment(shard.window.deployment).map(|deployment| deployment.stand(shard.window));
+    stand == Some(Stand::Open) && ledger.seals(shard).len() < ledger.roster().committee().quorum()
+}

@@ -1,0 +1,62 @@
+//! Sheets that come just after our close.
+//!
+//! A sheet that is sent in the last moment reaches some operators before the close and others after it. The latter
+//! need it all the same, to hold the books of the former, and fetching it would cost two hops. So they keep it.
+//!
+//! A late sheet is kept, not booked. It is checked as for a receipt, but stays in memory and apart from the store
+//! until some peer's book lists it, and then it is as if we had fetched it. It never enters our own book by this
+//! way, and gets a receipt only if the log counts it. Whatever is not kept can still be fetched.
+
+use crate::{Intake, quota::Usage};
+use bulkhead_protocol::{
+    ledger::Ledger,
+    sheet::{CheckedSheet, SheetId},
+};
+use std::collections::HashMap;
+
+/// Late sheets may take one part in this many of the shard's memory.
+const MEMORY_PARTS: u64 = 8;
+
+#[derive(Default)]
+pub(crate) struct LateSheets {
+    sheets: HashMap<SheetId, CheckedSheet>,
+    /// Of all that were ever kept. It is a quota of its own, so a party whose book is full can still be late.
+    usage: Usage,
+}
+
+impl Intake {
+    /// Whether a sheet that gets no receipt now is worth checking.
+    pub(crate) fn wants_late_sheet(&self, id: &SheetId) -> bool {
+        let is_in_time = self.sealing.closed && self.sealing.counted.is_none();
+        is_in_time && !self.has(id) && !self.late.sheets.contains_key(id)
+    }
+
+    pub(crate) fn keep_late_sheet(&mut self, sheet: CheckedSheet, ledger: &Ledger) {
+        let memory_bytes = self.memory_bytes / MEMORY_PARTS;
+        if self.wants_late_sheet(&sheet.id())
+            && self.objection(&sheet, &self.late.usage, memory_bytes, ledger).is_none()
+        {
+            self.late.usage.add(&sheet);
+            self.late.sheets.insert(sheet.id(), sheet);
+        }
+    }
+
+    /// Moves the late sheets that a peer's book lists into the store, and so onto the disk before any hold.
+    pub(crate) fn take_in_late_sheets(&mut self) {
+        if self.late.sheets.is_empty() {
+            return;
+        }
+        let lacking = self.copies.all().flat_map(|copy| &copy.ids[copy.places.len()..]);
+        let listed: Vec<_> = lacking.filter_map(|id| self.late.sheets.remove(id)).collect();
+        if !listed.is_empty() {
+            tracing::info!(
+                path = "late-sheet-wanted",
+                sheets = listed.len(),
+                "a peer's book has sheets that we got late"
+            );
+        }
+        for sheet in listed {
+            self.keep(sheet);
+        }
+    }
+}
