@@ -3,7 +3,10 @@ use crate::{Circuit, Wire};
 
 impl Shape {
     /// About how many layers an addition of so many bits takes in its shallow form.
-    pub fn adder_depth(self, bits: usize) -> u32 {
+    pub fn adder_depth(self, bits: usize, lanes: usize) -> u32 {
+        if self.is_wide() {
+            return self.comparison(bits, lanes).layers;
+        }
         bits.next_power_of_two().ilog2() + 1
     }
 }

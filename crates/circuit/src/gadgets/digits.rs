@@ -1,17 +1,12 @@
 //! What searches and divisions need to work on several bits at a step.
 
 use super::{Number, Shape, lanes};
-use crate::{Circuit, Route, Wire};
+use crate::{Circuit, Cost, Route, Wire};
 
 impl Shape {
-    /// How many of so many `bits` a step should find, if it takes so many layers, and so many ANDs for each value
-    /// of the digit but zero.
-    pub fn cheapest_digit(self, bits: usize, step_layers: u32, trial_ands: usize, widest: usize) -> usize {
-        let waiting = u128::from(step_layers) * u128::from(self.ands_per_layer());
-        let cost = |&digit_bits: &usize| {
-            let trials = (1u128 << digit_bits) - 1;
-            bits.div_ceil(digit_bits) as u128 * (waiting + trials * trial_ands as u128)
-        };
+    /// How many of so many `bits` a step should find. `step` gives its cost if it tries so many values: all but zero.
+    pub fn cheapest_digit(self, bits: usize, widest: usize, step: impl Fn(usize) -> Cost) -> usize {
+        let cost = |&digit_bits: &usize| bits.div_ceil(digit_bits) as u128 * self.total(step((1 << digit_bits) - 1));
         let cheapest = (1..=widest).min_by_key(cost).unwrap_or(1);
         // Wider digits also take processor time, which the shape does not price. So they must save a fifth.
         if 5 * cost(&cheapest) <= 4 * cost(&1) { cheapest } else { 1 }

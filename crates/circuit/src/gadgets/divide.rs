@@ -4,7 +4,8 @@
 //! fewer steps and more subtractions, and their width follows from the circuit's shape and the number of lanes.
 
 use super::{Number, complement, lanes, resize, sign, significant_bits};
-use crate::{Circuit, Wire};
+use crate::{Circuit, Cost, Wire};
+use bulkhead_sharing::Template;
 
 /// The number of gates doubles with each bit.
 const WIDEST_DIGIT: usize = 5;
@@ -57,8 +58,11 @@ impl Circuit {
 
     fn cheapest_digit(&self, dividend_bits: usize, divisor_bits: usize, lanes: usize) -> usize {
         let width = divisor_bits.min(dividend_bits / 2) + 1;
-        let step_layers = self.shape.adder_depth(width) + 1;
-        self.shape.cheapest_digit(dividend_bits, step_layers, ANDS_A_BIT * width * lanes, WIDEST_DIGIT)
+        let shape = self.shape;
+        shape.cheapest_digit(dividend_bits, WIDEST_DIGIT, |trials| Cost {
+            layers: shape.adder_depth(width, trials * lanes) + 1,
+            work: shape.price(Template::AND, ANDS_A_BIT * width * trials * lanes),
+        })
     }
 
     /// The divisor times 1, 2, and so on up to the highest digit.

@@ -6,6 +6,7 @@
 
 mod counters;
 mod frame;
+mod idempotent;
 mod lists;
 mod loops;
 mod plan;

@@ -9,17 +9,17 @@
 
 use super::{Machine, counters::Counters, frame::Frame};
 use crate::{Error, column::Column, segments::Segments};
-use bulkhead_circuit::{Circuit, Number, Wire, constant, resize, significant_bits};
+use bulkhead_circuit::{Circuit, Cost, Number, Shape, Wire, constant, resize, significant_bits};
 use bulkhead_language::ir::Var;
-use bulkhead_sharing::Joint;
+use bulkhead_sharing::{Joint, Template};
 use std::sync::Arc;
 
 /// The number of gates doubles with each bit.
 const WIDEST_DIGIT: usize = 5;
 /// Bounds a step's memory: the bits that a row gives to all its sums together.
 const MOST_BITS_A_ROW: usize = 256;
-/// Between one step's sums and the next's: matching the digit, and two maskings.
-const LAYERS_BETWEEN_SUMS: u32 = 3;
+/// From a digit to the candidates that have it: matching it, and masking the amounts.
+const LAYERS_TO_NARROW: u32 = 2;
 
 impl<J: Joint> Machine<'_, J> {
     pub(super) async fn reach(
@@ -30,13 +30,15 @@ impl<J: Joint> Machine<'_, J> {
         let (lists, rows) = self.table(&[keys, amounts], frame)?;
         let keys = &rows[0].column;
         let wanted = self.read(wanted, frame)?.column;
-        let mut search = Search::new(self.circuit, &lists, &rows[1].column, &wanted);
+        let amounts = &rows[1].column;
         let key_bits = keys.wires(self.circuit);
-        let is_secret = keys.is_shared() || rows[1].column.is_shared() || wanted.is_shared();
-        let digit_bits = if is_secret { search.cheapest_digit(self.circuit, key_bits.len()) } else { 1 };
+        // Work in the clear takes no exchange, so there are none to save.
+        let is_secret = keys.is_shared() || amounts.is_shared() || wanted.is_shared();
+        let shape = if is_secret { self.circuit.shape() } else { Shape::SMALL };
+        let mut search = Search::new(self.circuit, shape, &lists, key_bits.len(), amounts, &wanted);
 
         let mut found = Number::new();
-        for digits in key_bits.rchunks(digit_bits) {
+        for digits in key_bits.rchunks(search.digit_bits) {
             found.splice(..0, search.step(self.circuit, digits));
             self.circuit.relieve(self.joint).await;
         }
@@ -46,6 +48,7 @@ impl<J: Joint> Machine<'_, J> {
 
 struct Search<'a> {
     lists: &'a Segments,
+    digit_bits: usize,
     counters: Counters,
     /// As wide as the balance.
     amounts: Number,
@@ -56,36 +59,37 @@ struct Search<'a> {
 }
 
 impl<'a> Search<'a> {
-    fn new(circuit: &mut Circuit, lists: &'a Segments, amounts: &Column, wanted: &Column) -> Self {
+    fn new(circuit: &mut Circuit, shape: Shape, lists: &'a Segments, key_bits: usize, amounts: &Column, wanted: &Column) -> Self {
         let amount_bits = amounts.wires(circuit);
         let wanted_bits = wanted.wires(circuit);
         let total_width = significant_bits(&amount_bits) + lists.levels() as usize;
         let any_signed = amounts.scalar.is_signed() || wanted.scalar.is_signed();
         let width = total_width.max(significant_bits(&wanted_bits)) + 1 + usize::from(any_signed);
         let wanted_bits = resize(&wanted_bits, width, wanted.scalar.is_signed());
+        let amounts = resize(&amount_bits, width, amounts.scalar.is_signed());
+
+        let row_bits = significant_bits(&amounts);
+        let may_be_negative = row_bits == width;
+        let fitting = (MOST_BITS_A_ROW / row_bits.max(1) + 1).ilog2() as usize;
+        let widest = if may_be_negative { 1 } else { WIDEST_DIGIT.min(fitting) };
+        let counting = |sums: usize| Counters::cheapest(shape, lists.lengths(), sums * row_bits);
+        let digit_bits = shape.cheapest_digit(key_bits, widest, |sums| {
+            let masking = shape.keeping(1, row_bits, sums * lists.rows());
+            let deciding = Cost {
+                layers: shape.adder_depth(width, sums * lists.lanes()) + LAYERS_TO_NARROW,
+                work: shape.price(Template::AND, 3 * width * sums * lists.lanes()),
+            };
+            masking + counting(sums) + deciding
+        });
+        let depth = counting((1 << digit_bits) - 1).layers;
         Self {
             lists,
-            counters: Counters::new(lists.runs().collect(), lists.rows()),
-            amounts: resize(&amount_bits, width, amounts.scalar.is_signed()),
+            digit_bits,
+            counters: Counters::new(lists.runs().collect(), lists.rows(), depth),
+            amounts,
             is_candidate: Wire::ONE,
             balance: circuit.subtract(&constant(0, width), &wanted_bits),
         }
-    }
-
-    /// The bits of a digit with which the whole search costs least.
-    fn cheapest_digit(&self, circuit: &Circuit, key_bits: usize) -> usize {
-        let amount_bits = significant_bits(&self.amounts);
-        let may_be_negative = amount_bits == self.balance.len();
-        if may_be_negative {
-            return 1;
-        }
-        let shape = circuit.shape();
-        let layers = LAYERS_BETWEEN_SUMS + self.counters.depth() + shape.adder_depth(self.balance.len());
-        let masking = self.lists.rows() * (amount_bits + 1);
-        let counting = self.counters.ands() as usize * amount_bits;
-        let deciding = self.lists.lanes() * 3 * self.balance.len();
-        let widest = WIDEST_DIGIT.min((MOST_BITS_A_ROW / amount_bits.max(1) + 1).ilog2() as usize);
-        shape.cheapest_digit(key_bits, layers, masking + counting + deciding, widest)
     }
 
     /// Finds the next digit for each list, given that digit of each row's key.

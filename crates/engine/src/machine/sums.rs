@@ -2,11 +2,12 @@
 
 use super::counters::{Chains, Counters};
 use crate::{column::Column, segments::Segments};
-use bulkhead_circuit::{Circuit, Route, Wire, resize, significant_bits};
+use bulkhead_circuit::{Circuit, Cost, Number, Route, Shape, Wire, resize, significant_bits};
 use bulkhead_language::{
     ir::{Block, Op},
     scalar::Binary,
 };
+use bulkhead_sharing::Template;
 
 /// For each column, the operator that combines its earlier and its later row. `None` if the body does anything else.
 pub fn operators(body: &Block) -> Option<Vec<Binary>> {
@@ -25,14 +26,17 @@ pub fn operators(body: &Block) -> Option<Vec<Binary>> {
 
 /// The sum of each list. `None` if a tree of adders would cost less, as it does for very short lists.
 pub fn totals(circuit: &mut Circuit, lists: &Segments, columns: &[Column]) -> Option<Vec<Column>> {
+    let numbers: Vec<_> = columns.iter().map(|column| column.wires(circuit)).collect();
+    let shape = circuit.shape();
     // A list's first row is where its running sum starts.
     let others = lists.runs().map(|run| run.end.min(run.start + 1)..run.end);
-    let counters = Counters::new(others.collect(), lists.rows());
-    let numbers: Vec<_> = columns.iter().map(|column| column.wires(circuit)).collect();
-    if !numbers.iter().all(|rows| counters_pay(circuit, &counters, lists, rows)) {
+    let row_bits = numbers.iter().map(|rows| significant_bits(rows)).sum();
+    let counting = Counters::cheapest(shape, others.clone().map(|run| run.end - run.start), row_bits);
+    if !counters_pay(shape, counting, lists, &numbers) {
         return None;
     }
 
+    let counters = Counters::new(others.collect(), lists.rows(), counting.layers);
     let firsts = lists.runs().filter(|run| !run.is_empty()).map(|run| run.start);
     let firsts = Route::new(lists.rows(), firsts.collect());
     let occupied = lists.occupied();
@@ -47,18 +51,24 @@ pub fn totals(circuit: &mut Circuit, lists: &Segments, columns: &[Column]) -> Op
 }
 
 /// In a tree the adders' rippling carries overlap, so it has about one layer for each bit of the total.
-fn counters_pay(circuit: &Circuit, counters: &Counters, lists: &Segments, rows: &[Wire]) -> bool {
-    let row_bits = significant_bits(rows) as u64;
-    let total_bits = total_bits(lists, rows) as u64;
-    let mut tree_ands = 0;
-    for level in 0..lists.levels() {
-        let adders: u64 = lists.lengths().map(|length| u64::from(length.div_ceil(1 << level) / 2)).sum();
-        tree_ands += adders * total_bits.min(row_bits + u64::from(level));
+fn counters_pay(shape: Shape, counting: Cost, lists: &Segments, numbers: &[Number]) -> bool {
+    let mut tree = Cost::default();
+    let mut last_adder = Cost::default();
+    for rows in numbers {
+        let row_bits = significant_bits(rows);
+        let total_bits = total_bits(lists, rows);
+        for level in 0..lists.levels() {
+            let adders: usize = lists.lengths().map(|length| length.div_ceil(1 << level) as usize / 2).sum();
+            tree.work += shape.price(Template::AND, adders * total_bits.min(row_bits + level as usize));
+        }
+        tree.layers = tree.layers.max(total_bits as u32);
+        last_adder.work += shape.price(Template::AND, lists.lanes() * total_bits);
+        last_adder.layers = last_adder.layers.max(shape.adder_depth(row_bits, lists.lanes()));
     }
-    let ands = counters.ands() * row_bits + lists.lanes() as u64 * total_bits;
-    let depth = counters.depth() + circuit.shape().adder_depth(row_bits as usize);
-    let layers_saved = (total_bits as u32).saturating_sub(depth);
-    ands <= tree_ands || circuit.shape().pays(layers_saved, (ands - tree_ands) as usize)
+    // Counters are never the deeper of the two: their last adder can ripple along with them, as a tree's do.
+    let mut counters = counting + last_adder;
+    counters.layers = counters.layers.min(tree.layers);
+    shape.total(counters) <= shape.total(tree)
 }
 
 /// Each row's total so far. `None` if a tree of adders would cost less, as it does for very short lists.

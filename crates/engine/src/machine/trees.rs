@@ -1,6 +1,6 @@
 //! Reductions and scans, as trees whose every level is one run of the body for all the lists of a batch.
 
-use super::{Body, Machine, frame::Frame, sums, tournament::Merge};
+use super::{Body, Machine, frame::Frame, idempotent::Idempotent, sums, tournament::Merge};
 use crate::{
     Error,
     column::Column,
@@ -27,6 +27,13 @@ impl<J: Joint> Machine<'_, J> {
             && let Some(totals) = sums::totals(self.circuit, &segments, &rows)
         {
             return Ok(totals.into_iter().map(Data::from).collect());
+        }
+        if self.circuit.shape().is_wide()
+            && let Some(reduction) = Idempotent::recognise(body.0, &rows)
+        {
+            while segments.longest() > 1 {
+                segments = Arc::new(reduction.play(self.circuit, &segments, &mut rows));
+            }
         }
         if let Some(merge) = self.secret_merge(body, &segments, &rows) {
             for stage in merge.stages(&segments, &rows, self.circuit.shape(), self.bids) {

@@ -18,9 +18,11 @@ fn program(answer: &str) -> String {
     )
 }
 
-/// From the fewest ANDs to the fewest layers. Between them, digits have every width.
-fn shapes() -> [Shape; 6] {
-    [0, 100, 400, 2_000, 10_000, u64::MAX].map(Shape::narrow)
+/// From the fewest ANDs to the fewest layers. Between them, digits and groups have every width.
+fn shapes() -> Vec<Shape> {
+    let narrow = [0, 400, 2_000, u64::MAX].map(Shape::narrow);
+    let wide = [0, 10_000, 100_000, 1_000_000, u64::MAX].map(|exchange| Shape::wide(exchange, 2));
+    [&narrow[..], &wide].concat()
 }
 
 fn agrees_in_every_shape(answer: &str) {
@@ -60,6 +62,19 @@ fn sums_are_the_same_in_every_shape() {
 fn running_totals_are_the_same_in_every_shape() {
     for amount in ["row.loads", "row.loads as u32", "row.loads as u12 | 0x109", "row.change as i16"] {
         agrees_in_every_shape(&format!("rows.running_totals(|row| {amount}).map(|(_, total)| total)"));
+    }
+}
+
+#[test]
+fn tests_and_finds_are_the_same_in_every_shape() {
+    for answer in [
+        "(some.any(|row| row.key == 3), rows.all(|row| row.key < 120))",
+        "(some.first(), some.last())",
+        "rows.find(|row| row.key == 5).map(|row| (row.sender, row.slot))",
+        "rows.filter(|row| row.key == 5).last().map(|row| (row.sender, row.slot))",
+        "rows.by_sender(|_, own| own.find(|row| row.luck == 1)).map(|(_, row)| row)",
+    ] {
+        agrees_in_every_shape(answer);
     }
 }
 
