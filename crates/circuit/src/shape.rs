@@ -45,6 +45,12 @@ impl Shape {
         self.wide
     }
 
+    /// For work that is done for every row many times over, and so could drain any pool of prepared products.
+    /// At half this price a search takes twice the products, for a tenth fewer exchanges.
+    pub fn thrifty(self) -> Self {
+        Self { product: self.product.max(Self::OPENED_BIT / 4), ..self }
+    }
+
     /// Of so many gates.
     pub fn price(self, template: Template, lanes: usize) -> u64 {
         let one = template.inputs() as u64 * Self::OPENED_BIT + template.products() as u64 * self.product;

@@ -1,13 +1,18 @@
 use super::{Number, Shape, complement, resize, sign};
-use crate::{Circuit, Wire};
+use crate::{Circuit, Cost, Wire};
+use bulkhead_sharing::Template;
 
 impl Shape {
-    /// About how many layers an addition of so many bits takes in its shallow form.
-    pub fn adder_depth(self, bits: usize, lanes: usize) -> u32 {
-        if self.is_wide() {
-            return self.comparison(bits, lanes).layers;
-        }
-        bits.next_power_of_two().ilog2() + 1
+    /// About what [`Circuit::add`] costs for so many pairs of secret numbers.
+    pub fn addition(self, bits: usize, lanes: usize) -> Cost {
+        let rippling = Cost { layers: bits as u32, work: self.price(Template::AND, bits * lanes) };
+        let shallow = if self.is_wide() {
+            self.cheapest_radix(bits, lanes).1
+        } else {
+            let rounds = (bits + 1).next_power_of_two().ilog2();
+            Cost { layers: rounds, work: rippling.work * u64::from(rounds.saturating_sub(1).max(1)) }
+        };
+        std::cmp::min_by_key(rippling, shallow, |&cost| self.total(cost))
     }
 }
 

@@ -88,7 +88,7 @@ impl Circuit {
         let rippling = Cost { layers: rippled - last_arrival, work };
         // Columns of zeros above the numbers cost nothing.
         let width = columns.iter().rposition(|column| column.decides.is_shared())? + 1;
-        let (radix, cost) = self.cheapest_radix(width, lanes(columns));
+        let (radix, cost) = self.shape.cheapest_radix(width, lanes(columns));
         (self.shape.total(cost) < self.shape.total(rippling)).then_some(radix)
     }
 

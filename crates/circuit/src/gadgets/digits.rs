@@ -6,7 +6,8 @@ use crate::{Circuit, Cost, Route, Wire};
 impl Shape {
     /// How many of so many `bits` a step should find. `step` gives its cost if it tries so many values: all but zero.
     pub fn cheapest_digit(self, bits: usize, widest: usize, step: impl Fn(usize) -> Cost) -> usize {
-        let cost = |&digit_bits: &usize| bits.div_ceil(digit_bits) as u128 * self.total(step((1 << digit_bits) - 1));
+        let cost =
+            |&digit_bits: &usize| bits.div_ceil(digit_bits) as u128 * self.total(step((1 << digit_bits) - 1));
         let cheapest = (1..=widest).min_by_key(cost).unwrap_or(1);
         // Wider digits also take processor time, which the shape does not price. So they must save a fifth.
         if 5 * cost(&cheapest) <= 4 * cost(&1) { cheapest } else { 1 }

@@ -4,13 +4,10 @@
 //! fewer steps and more subtractions, and their width follows from the circuit's shape and the number of lanes.
 
 use super::{Number, complement, lanes, resize, sign, significant_bits};
-use crate::{Circuit, Cost, Wire};
-use bulkhead_sharing::Template;
+use crate::{Circuit, Wire};
 
 /// The number of gates doubles with each bit.
 const WIDEST_DIGIT: usize = 5;
-/// Roughly, for each bit of one trial subtraction and of the choice that follows it.
-const ANDS_A_BIT: usize = 4;
 
 /// A multiple of the divisor.
 struct Multiple {
@@ -59,9 +56,8 @@ impl Circuit {
     fn cheapest_digit(&self, dividend_bits: usize, divisor_bits: usize, lanes: usize) -> usize {
         let width = divisor_bits.min(dividend_bits / 2) + 1;
         let shape = self.shape;
-        shape.cheapest_digit(dividend_bits, WIDEST_DIGIT, |trials| Cost {
-            layers: shape.adder_depth(width, trials * lanes) + 1,
-            work: shape.price(Template::AND, ANDS_A_BIT * width * trials * lanes),
+        shape.cheapest_digit(dividend_bits, WIDEST_DIGIT, |trials| {
+            shape.addition(width, trials * lanes) + shape.keeping(1, width, trials * lanes)
         })
     }
 

@@ -51,9 +51,9 @@ fn complement(number: &[Wire]) -> Number {
 }
 
 impl Circuit {
-    /// Builds with the fewest ANDs, whatever the circuit's shape.
-    pub fn in_small_form<T>(&mut self, build: impl FnOnce(&mut Self) -> T) -> T {
-        let shape = std::mem::replace(&mut self.shape, Shape::SMALL);
+    /// Builds by other prices than the circuit's own.
+    pub fn in_shape<T>(&mut self, shape: Shape, build: impl FnOnce(&mut Self) -> T) -> T {
+        let shape = std::mem::replace(&mut self.shape, shape);
         let built = build(self);
         self.shape = shape;
         built

@@ -20,6 +20,28 @@ impl Shape {
         let shallow = Cost { layers: (bits + 1).next_power_of_two().ilog2(), work: 2 * small.work };
         std::cmp::min_by_key(small, shallow, |&cost| self.total(cost))
     }
+
+    /// The radix in which [`Circuit::all_carries_wide`] is cheapest for so many columns, and what it then costs.
+    pub(super) fn cheapest_radix(self, columns: usize, lanes: usize) -> (usize, Cost) {
+        let cost_in = |radix: usize| {
+            let mut cost = Cost::default();
+            let mut span = 1;
+            while span <= columns {
+                cost.layers += 1;
+                for place in 0..=columns {
+                    let parts = place / span % radix + 1;
+                    let start = usize::from(place >= span * radix);
+                    if parts > 1 {
+                        cost.work += self.price(template_for(&(start..start + parts)), lanes);
+                    }
+                }
+                span *= radix;
+            }
+            (radix, cost)
+        };
+        let costs = (2..=Template::MAX_FAN_IN).map(cost_in);
+        costs.min_by_key(|&(_, cost)| self.total(cost)).expect("there is a radix")
+    }
 }
 
 impl Circuit {
@@ -57,28 +79,6 @@ impl Circuit {
             span *= radix;
         }
         prefixes.into_iter().map(|prefix| prefix.carry).collect()
-    }
-
-    /// The radix in which [`Self::all_carries_wide`] is cheapest for so many columns, and what it then costs.
-    pub(super) fn cheapest_radix(&self, columns: usize, lanes: usize) -> (usize, Cost) {
-        let cost_in = |radix: usize| {
-            let mut cost = Cost::default();
-            let mut span = 1;
-            while span <= columns {
-                cost.layers += 1;
-                for place in 0..=columns {
-                    let parts = place / span % radix + 1;
-                    let start = usize::from(place >= span * radix);
-                    if parts > 1 {
-                        cost.work += self.shape.price(template_for(&(start..start + parts)), lanes);
-                    }
-                }
-                span *= radix;
-            }
-            (radix, cost)
-        };
-        let costs = (2..=Template::MAX_FAN_IN).map(cost_in);
-        costs.min_by_key(|&(_, cost)| self.shape.total(cost)).expect("there is a radix")
     }
 
     /// Joins neighbouring stretches, lowest first, in one exchange.

@@ -219,7 +219,8 @@ impl Layer {
         let twos = circuit.place(&polynomials[2], &self.twos);
         let fours = circuit.place(&polynomials[4], &self.fours);
 
-        let [differ, before, earlier] = [differ, before, earlier].map(|bits| circuit.take(&bits, &self.added));
+        let [differ, before, earlier] =
+            [differ, before, earlier].map(|bits| circuit.take(&bits, &self.added));
         let majority = circuit.pick(&differ, &before, &earlier);
         let carries = circuit.place(&majority, &self.carries);
         [circuit.xor(&carries, &twos), fours]
@@ -243,6 +244,13 @@ impl Chains {
             lasts: Route::new(chains.rows(), chains.runs().map(|run| run.end - 1).collect()),
             owners: chains.owners().clone(),
         }
+    }
+
+    /// For each chain, the XOR of its bits.
+    pub fn parities(&self, circuit: &mut Circuit, bits: &Wire) -> Wire {
+        let before = self.parities_before(circuit, &Wire::ZERO, bits);
+        let after = circuit.xor(&before, bits);
+        circuit.take(&after, &self.lasts)
     }
 
     /// For each row, the XOR of its chain's `start` and the bits of the rows before it. It takes no exchange.

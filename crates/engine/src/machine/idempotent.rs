@@ -35,7 +35,11 @@ impl Idempotent {
         let (earlier, later) = body.parameters.split_at(rows.len());
         let chooses = |flag: usize, preferred: &[_], other: &[_]| {
             (0..rows.len()).all(|column| {
-                let choice = Op::Select { condition: preferred[flag], then: preferred[column], otherwise: other[column] };
+                let choice = Op::Select {
+                    condition: preferred[flag],
+                    then: preferred[column],
+                    otherwise: other[column],
+                };
                 body.statements.iter().any(|it| it.results == [body.yields[column]] && it.op == choice)
             })
         };
@@ -55,7 +59,8 @@ impl Idempotent {
         let size = self.cheapest_group(circuit.shape(), lists, rows);
         let (next, groups) = lists.cut(size);
         let member = |place: u32| {
-            let rows = groups.runs().filter(|run| run.len() > 1).map(|run| (run.start + place).min(run.end - 1));
+            let rows =
+                groups.runs().filter(|run| run.len() > 1).map(|run| (run.start + place).min(run.end - 1));
             Route::new(groups.rows(), rows.collect())
         };
         let mut members = Vec::new();
@@ -80,7 +85,11 @@ impl Idempotent {
         let bits = rows.iter().map(Column::varying_bits).sum::<u64>() as usize;
         let longest = lists.longest();
         let cost = |&size: &u32| {
-            let groups = lists.lengths().filter(|&length| length > 1).map(|length| length.div_ceil(size) as usize).sum();
+            let groups = lists
+                .lengths()
+                .filter(|&length| length > 1)
+                .map(|length| length.div_ceil(size) as usize)
+                .sum();
             let one_gate = |flags: u32| shape.price(Template::symmetric(flags as usize), groups);
             let work = match self {
                 Self::Bitwise(_) => one_gate(size) * bits as u64,
@@ -106,7 +115,11 @@ impl Idempotent {
                     let mut number = Number::new();
                     for bit in 0..members[0][column].len() {
                         let bits: Vec<_> = members.iter().map(|member| member[column][bit].clone()).collect();
-                        number.push(if operator == Binary::Or { circuit.any(&bits) } else { circuit.all(&bits) });
+                        number.push(if operator == Binary::Or {
+                            circuit.any(&bits)
+                        } else {
+                            circuit.all(&bits)
+                        });
                     }
                     row.push(number);
                 }

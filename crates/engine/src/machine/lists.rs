@@ -1,13 +1,13 @@
 //! Making lists, and taking them apart.
 
-use super::{Body, Machine, frame::Frame, scalars};
+use super::{Body, Machine, counters::Chains, frame::Frame, scalars};
 use crate::{
     Error,
     column::Column,
     data::{Data, check_rows},
     segments::Segments,
 };
-use bulkhead_circuit::{Route, Wire};
+use bulkhead_circuit::{Circuit, Cost, Route, Shape, Wire};
 use bulkhead_language::{
     ir::{Type, Var},
     scalar::Scalar,
@@ -94,11 +94,14 @@ impl<J: Joint> Machine<'_, J> {
         Ok(list.rows().take(self.circuit, &rows)?.place(self.circuit, &found))
     }
 
-    /// Each bit of the index, from the lowest, halves the list.
+    /// Each bit of the index, from the lowest, halves the list, unless it is cheaper to match all of them at once.
     fn secret_index(&mut self, list: &Data, index: &Column) -> Result<Column, Error> {
         let ([segments], circuit) = (&list.nesting[..], &mut *self.circuit) else {
             return Err(Error::Invalid("a secret decides a length"));
         };
+        if matching_pays(circuit.shape(), segments, &list.column) {
+            return Ok(index_by_matching(circuit, segments, &list.column, index));
+        }
         let flag = |wire: Wire| Column::from_wires(Scalar::Bool, index.lanes, vec![wire]);
         let (mut segments, mut rows, mut bits) =
             (segments.clone(), list.column.clone(), index.wires(circuit).into_iter());
@@ -113,4 +116,35 @@ impl<J: Joint> Machine<'_, J> {
         let (beyond, row) = (flag(circuit.any(bits.as_slice())), rows.place(circuit, &segments.occupied()));
         scalars::select(circuit, &beyond, &Column::uniform(row.scalar, row.lanes, 0), &row)
     }
+}
+
+fn matching_pays(shape: Shape, lists: &Segments, rows: &Column) -> bool {
+    let keeping = shape.keeping(1, rows.varying_bits() as usize, lists.rows());
+    let halving = Cost { layers: lists.levels() + 1, ..keeping };
+    let matching = shape.conjunction(lists.levels() as usize + 1, lists.rows()) + keeping;
+    shape.total(matching) < shape.total(halving)
+}
+
+/// Keeps the row whose place equals the index. At most one does, so the XOR of a list is that row, or zero.
+fn index_by_matching(circuit: &mut Circuit, lists: &Segments, rows: &Column, index: &Column) -> Column {
+    let mut index = index.wires(circuit);
+    let place_bits = lists.levels() as usize;
+    index.resize(index.len().max(place_bits), Wire::ZERO);
+    let places: Vec<u64> = lists.lengths().flat_map(|length| 0..length.into()).collect();
+    let places = circuit.public_number(&places, place_bits);
+
+    let is_beyond = circuit.any(&index[place_bits..]);
+    let mut misses = vec![circuit.take(&is_beyond, lists.owners())];
+    for (wanted, own) in index.iter().zip(&places) {
+        let wanted = circuit.take(wanted, lists.owners());
+        misses.push(circuit.xor(&wanted, own));
+    }
+    let is_chosen = !circuit.any(&misses);
+    let bits = rows.wires(circuit);
+    let kept = circuit.keep(&is_chosen, &bits);
+
+    let chains = Chains::new(lists);
+    let occupied = lists.occupied();
+    let chosen = kept.iter().map(|bits| chains.parities(circuit, bits)).collect();
+    Column::from_wires(rows.scalar, occupied.lanes(), chosen).place(circuit, &occupied)
 }

@@ -18,7 +18,7 @@ mod tournament;
 mod trees;
 
 use crate::{Auction, Error, column::Column, data::Data};
-use bulkhead_circuit::{Circuit, Number};
+use bulkhead_circuit::{Circuit, Number, Shape};
 use bulkhead_compiler::Compiled;
 use bulkhead_language::{
     ir::{Block, Op, Statement, Var},
@@ -186,7 +186,7 @@ impl<J: Joint> Machine<'_, J> {
                     (self.columns(&op.operands(), frame)?, self.compiled.program[results[0]].ty.scalar);
                 Ok(vec![
                     self.circuit
-                        .in_small_form(|circuit| scalars::apply(circuit, op, scalar, &operands))?
+                        .in_shape(Shape::SMALL, |circuit| scalars::apply(circuit, op, scalar, &operands))?
                         .into(),
                 ])
             }

@@ -9,18 +9,15 @@
 
 use super::{Machine, counters::Counters, frame::Frame};
 use crate::{Error, column::Column, segments::Segments};
-use bulkhead_circuit::{Circuit, Cost, Number, Shape, Wire, constant, resize, significant_bits};
+use bulkhead_circuit::{Circuit, Number, Shape, Wire, constant, resize, significant_bits};
 use bulkhead_language::ir::Var;
-use bulkhead_sharing::{Joint, Template};
+use bulkhead_sharing::Joint;
 use std::sync::Arc;
 
 /// The number of gates doubles with each bit.
 const WIDEST_DIGIT: usize = 5;
 /// Bounds a step's memory: the bits that a row gives to all its sums together.
 const MOST_BITS_A_ROW: usize = 256;
-/// From a digit to the candidates that have it: matching it, and masking the amounts.
-const LAYERS_TO_NARROW: u32 = 2;
-
 impl<J: Joint> Machine<'_, J> {
     pub(super) async fn reach(
         &mut self,
@@ -34,12 +31,13 @@ impl<J: Joint> Machine<'_, J> {
         let key_bits = keys.wires(self.circuit);
         // Work in the clear takes no exchange, so there are none to save.
         let is_secret = keys.is_shared() || amounts.is_shared() || wanted.is_shared();
-        let shape = if is_secret { self.circuit.shape() } else { Shape::SMALL };
+        let shape = if is_secret { self.circuit.shape().thrifty() } else { Shape::SMALL };
         let mut search = Search::new(self.circuit, shape, &lists, key_bits.len(), amounts, &wanted);
 
         let mut found = Number::new();
         for digits in key_bits.rchunks(search.digit_bits) {
-            found.splice(..0, search.step(self.circuit, digits));
+            let digit = self.circuit.in_shape(shape, |circuit| search.step(circuit, digits));
+            found.splice(..0, digit);
             self.circuit.relieve(self.joint).await;
         }
         Ok(Column::from_wires(keys.scalar, frame.lanes, found))
@@ -59,7 +57,14 @@ struct Search<'a> {
 }
 
 impl<'a> Search<'a> {
-    fn new(circuit: &mut Circuit, shape: Shape, lists: &'a Segments, key_bits: usize, amounts: &Column, wanted: &Column) -> Self {
+    fn new(
+        circuit: &mut Circuit,
+        shape: Shape,
+        lists: &'a Segments,
+        key_bits: usize,
+        amounts: &Column,
+        wanted: &Column,
+    ) -> Self {
         let amount_bits = amounts.wires(circuit);
         let wanted_bits = wanted.wires(circuit);
         let total_width = significant_bits(&amount_bits) + lists.levels() as usize;
@@ -75,11 +80,10 @@ impl<'a> Search<'a> {
         let counting = |sums: usize| Counters::cheapest(shape, lists.lengths(), sums * row_bits);
         let digit_bits = shape.cheapest_digit(key_bits, widest, |sums| {
             let masking = shape.keeping(1, row_bits, sums * lists.rows());
-            let deciding = Cost {
-                layers: shape.adder_depth(width, sums * lists.lanes()) + LAYERS_TO_NARROW,
-                work: shape.price(Template::AND, 3 * width * sums * lists.lanes()),
-            };
-            masking + counting(sums) + deciding
+            let deciding = shape.addition(width, sums * lists.lanes());
+            let choosing = shape.keeping(1, width, sums * lists.lanes());
+            let narrowing = shape.keeping(1, row_bits, lists.rows());
+            masking + counting(sums) + deciding + choosing + narrowing
         });
         let depth = counting((1 << digit_bits) - 1).layers;
         Self {

@@ -27,7 +27,7 @@ pub fn operators(body: &Block) -> Option<Vec<Binary>> {
 /// The sum of each list. `None` if a tree of adders would cost less, as it does for very short lists.
 pub fn totals(circuit: &mut Circuit, lists: &Segments, columns: &[Column]) -> Option<Vec<Column>> {
     let numbers: Vec<_> = columns.iter().map(|column| column.wires(circuit)).collect();
-    let shape = circuit.shape();
+    let shape = circuit.shape().thrifty();
     // A list's first row is where its running sum starts.
     let others = lists.runs().map(|run| run.end.min(run.start + 1)..run.end);
     let row_bits = numbers.iter().map(|rows| significant_bits(rows)).sum();
@@ -62,8 +62,10 @@ fn counters_pay(shape: Shape, counting: Cost, lists: &Segments, numbers: &[Numbe
             tree.work += shape.price(Template::AND, adders * total_bits.min(row_bits + level as usize));
         }
         tree.layers = tree.layers.max(total_bits as u32);
-        last_adder.work += shape.price(Template::AND, lists.lanes() * total_bits);
-        last_adder.layers = last_adder.layers.max(shape.adder_depth(row_bits, lists.lanes()));
+        // Above the rows' own bits there are only carries, which are known early.
+        let adder = shape.addition(row_bits, lists.lanes());
+        last_adder.work += adder.work + shape.price(Template::AND, lists.lanes() * (total_bits - row_bits));
+        last_adder.layers = last_adder.layers.max(adder.layers);
     }
     // Counters are never the deeper of the two: their last adder can ripple along with them, as a tree's do.
     let mut counters = counting + last_adder;

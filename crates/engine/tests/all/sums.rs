@@ -79,6 +79,17 @@ fn tests_and_finds_are_the_same_in_every_shape() {
 }
 
 #[test]
+fn secret_indices_and_shifts_are_the_same_in_every_shape() {
+    for answer in [
+        "rows.map(|row| rows.get(row.key).map(|other| other.change))",
+        "rows.map(|row| rows.get(row.luck).map(|other| other.sender))",
+        "rows.map(|row| (row.key << row.loads, row.change as i20 >> row.loads, row.key as u64 << row.key))",
+    ] {
+        agrees_in_every_shape(answer);
+    }
+}
+
+#[test]
 fn the_width_of_a_digit_does_not_change_the_key_that_is_found() {
     for answer in [
         "some.key_reaching(wanted, |row| row.key, |row| row.loads)",
