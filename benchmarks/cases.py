@@ -13,8 +13,9 @@ FAULTS = {
 }
 BURSTS = {"5x-bids": "--bids 1000", "5x-auctions": "--auctions 10000"}
 RULES = ["lane", "capacity", "market", "tender"]
-# The cost model picks circuits of two-input gates for a network whose round trips cost little.
-NARROW = "--for-rtt-ms 1"
+# Only gates of two inputs, as shallow as they are best made for 60 ms at 1 Gbit/s. This network has as many bits in
+# flight as that one, but its round trip is too short for the cost model to choose wide gates.
+NARROW = "--for-rtt-ms 1 --for-mbit 60000"
 
 
 @dataclass(frozen=True)
@@ -38,6 +39,8 @@ def all_cases():
     cases = {"60ms-healthy": Case("lane", APART)}
     for fault, options in FAULTS.items():
         cases[f"60ms-{fault}"] = Case("lane", f"{APART} {options}")
+    # This leader sends its vote but not its block, which keeps the others waiting longer than silence does.
+    cases["60ms-mute"] = Case("lane", f"{APART} --fault mute-leader:leader@-1 --fault kill:3")
     for burst, traffic in BURSTS.items():
         for fault, options in FAULTS.items():
             cases[f"60ms-{burst}-{fault}"] = Case("lane", f"{APART} --cold {options}", traffic)

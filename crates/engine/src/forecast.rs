@@ -10,9 +10,9 @@ use futures::FutureExt;
 use std::{collections::BTreeSet, time::Duration};
 
 /// From the close until the operators have agreed on the bids.
-const HOPS_TO_AGREE: u64 = 6;
+const HOPS_TO_AGREE: u64 = 5;
 /// From the last exchange until a bidder has five signatures on its result.
-const HOPS_TO_CERTIFY: u64 = 3;
+const HOPS_TO_CERTIFY: u64 = 1;
 /// What an operator's processor takes for each bit that it opens, with a few cores at work.
 const NANOS_AN_OPENED_BIT: f64 = 1.5;
 /// Signatures, flushes and timers, which do not grow with the round.
@@ -57,7 +57,7 @@ impl Engine {
         // Each product took one bit to prepare, and that was sent before the close.
         let bytes_a_peer = (estimate.sent_bytes as f64 / peers - estimate.and_gates as f64 / 8.0).max(0.0);
         let sending_s = bytes_a_peer * living_peers / bytes_a_second;
-        let arithmetic_s = 8.0 * bytes_a_peer * NANOS_AN_OPENED_BIT / 1e9;
+        let arithmetic_s = estimate.opened_bits as f64 * NANOS_AN_OPENED_BIT / 1e9;
         // A bidder fetches each page of a large result from one operator, so the living share the work.
         let delivered_bytes = self.delivered_bytes(stage, auctions, bids_per_input).unwrap_or(0.0);
         let delivery_s = delivered_bytes / committee.quorum() as f64 / bytes_a_second;

@@ -84,6 +84,7 @@ fn estimate(compiled: Compiled, auctions: usize, bids: usize) -> Cost {
     for stage in (0..=u8::MAX).take(interface.stages.len()) {
         let estimate = engine.estimate(stage, auctions, &per_input);
         cost.and_gates = cost.and_gates.saturating_add(estimate.and_gates);
+        cost.opened_bits = cost.opened_bits.saturating_add(estimate.opened_bits);
         cost.depth += estimate.exchanges;
         cost.sent_bytes = cost.sent_bytes.saturating_add(estimate.sent_bytes);
         let forecast = engine.forecast(stage, auctions, &per_input, &estimate);

@@ -102,7 +102,10 @@ pub struct Cost {
     pub auctions: usize,
     /// In each auction and stage.
     pub bids: usize,
+    /// Prepared products. An AND takes one, and a wide gate several.
     pub and_gates: u64,
+    /// After the close.
+    pub opened_bits: u64,
     /// Exchanges among the operators, one after another.
     pub depth: u64,
     /// By each operator, to compute.

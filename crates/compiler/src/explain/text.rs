@@ -80,7 +80,7 @@ impl fmt::Display for Sent {
 
 impl fmt::Display for Cost {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let Self { auctions, bids, and_gates, depth, sent_bytes, wait } = *self;
+        let Self { auctions, bids, and_gates, depth, sent_bytes, wait, .. } = *self;
         let megabytes = sent_bytes as f64 / 1e6;
         write!(f, "For {auctions} auctions of {bids} bids: {and_gates} AND gates, in {depth} exchanges ")?;
         write!(f, "among the operators. Each operator sends {megabytes:.1} MB in all. {wait}")
