@@ -52,6 +52,8 @@ pub struct Report {
     pub my_sheets: u32,
     /// The sender lost its own disk and has not caught up, so its book may lack anything.
     pub rebuilding: bool,
+    /// The sender has restarted and not caught up, so its disk may be an old copy that it takes for whole.
+    pub recovering: bool,
     /// How long the sender last saw the asker's previous book to be.
     pub your_sheets: u32,
 }

@@ -5,6 +5,11 @@
 //! show our new life, or ours would not have counted. So it signed before it reported to us, and the sheet is
 //! in the part of its book that we now add to ours.
 //!
+//! A peer that has restarted on an old copy of its disk, and has not caught up, is no better than a cheater here. So
+//! a sheet is lost only if four of its five signers fail at once: we, and the three that we hear. To wait for five
+//! peers that have caught up would rule that out, but after a power cut there are none. So if our five include one
+//! that is still recovering, we give the sixth a moment, and then go on.
+//!
 //! Nothing in those books is left out for being over a quota, unless it is known not to be saved. That is known
 //! once all six peers have reported: two of the four are honest, so a saved sheet is in two books at least.
 //!
@@ -16,7 +21,8 @@ use bulkhead_protocol::{incarnation::Life, ledger::Ledger};
 use bytes::Bytes;
 use std::{collections::BTreeMap, time::Duration};
 
-/// If a party is over its quota, we wait this long for the last peer, whose report lets us drop sheets.
+/// We wait this long for the last peer: if a party is over its quota, since that report lets us drop sheets, and
+/// if some of the other reports may come from old disks.
 const LAST_PEER_TICKS: u64 = 10;
 const AFTER_GRACE: &str = "intake-after-grace";
 
@@ -34,11 +40,13 @@ pub enum Start {
 pub(crate) struct Recovery {
     start: Start,
     reports: BTreeMap<OperatorId, Report>,
+    /// The tick at which the latest of those peers first reported.
+    last_newcomer_tick: u64,
 }
 
 impl Recovery {
     pub fn after(start: Start) -> Option<Self> {
-        (start != Start::Fresh).then(|| Self { start, reports: BTreeMap::new() })
+        (start != Start::Fresh).then(|| Self { start, reports: BTreeMap::new(), last_newcomer_tick: 0 })
     }
 
     pub fn peers_heard(&self) -> usize {
@@ -97,6 +105,7 @@ impl Intake {
                     .recovery
                     .as_ref()
                     .is_some_and(|recovery| recovery.start == Start::Rebuilding),
+                recovering: self.is_recovering(),
                 your_sheets: self.copies.sheets_before(book),
             };
             self.next_commit.effects.push(Effect::ToPeer(to, Message::Report(report)));
@@ -108,7 +117,9 @@ impl Intake {
         if let Some(recovery) = &mut self.recovery
             && (report.your_life, report.my_life) == (self.seat.life, book.life)
         {
-            recovery.reports.insert(from, report);
+            if recovery.reports.insert(from, report).is_none() {
+                recovery.last_newcomer_tick = self.ticks;
+            }
             self.copies.expect(book, report.my_sheets);
         }
     }
@@ -184,6 +195,10 @@ impl Intake {
         let committee = ledger.roster().committee();
         let copied = self.reported_books(recovery);
         let whole = copied.iter().filter(|(report, _)| !report.rebuilding).count();
+        let has_heard_everyone = copied.len() + 1 == committee.size();
+        let is_in_doubt = copied.iter().any(|(report, _)| report.recovering && !report.rebuilding);
+        let has_waited = self.ticks >= recovery.last_newcomer_tick + LAST_PEER_TICKS;
+        let awaits_last_peer = is_in_doubt && !has_heard_everyone && !has_waited;
 
         let waited = TICK.saturating_mul(self.ticks.try_into().unwrap_or(u32::MAX));
         let is_grace_over =
@@ -194,9 +209,9 @@ impl Intake {
 
         if self.is_fixed(ledger) {
             Some("intake-from-seals")
-        } else if whole >= committee.quorum() {
+        } else if whole >= committee.quorum() && !awaits_last_peer {
             Some("intake-from-quorum")
-        } else if copied.len() + 1 == committee.size() {
+        } else if has_heard_everyone {
             // Everybody has told us all that they have, so waiting could bring nothing more.
             Some("intake-from-everyone")
         } else if is_grace_over && !is_disk_old && whole + 1 >= committee.quorum() {

@@ -399,7 +399,14 @@ fn two_cheaters_cannot_deny_a_current_disk_its_grace() {
     bench.submit(&bench.sheet(0, 1), 0..5);
     bench.wait(1);
     bench.restart(0, usize::MAX, Start::Restarted { grace: Some(10 * TICK) });
-    let slander = Report { your_life: 1, my_life: 0, my_sheets: u32::MAX, rebuilding: false, your_sheets: 2 };
+    let slander = Report {
+        your_life: 1,
+        my_life: 0,
+        my_sheets: u32::MAX,
+        rebuilding: false,
+        recovering: false,
+        your_sheets: 2,
+    };
     for cheater in [5, 6] {
         bench.in_flight.push((OperatorId(cheater), OperatorId(0), Message::Report(slander)));
     }
@@ -495,6 +502,7 @@ fn holders_still_have_a_book_after_a_power_cut_that_its_author_does_not_survive(
     assert_eq!(bench.agreed(), [bench.id(&sheet)].into());
 }
 
+mod old_disks;
 mod over_quota;
 mod shortcuts;
 

@@ -217,6 +217,8 @@ impl Driver {
                     my_life: testimony.life,
                     my_sheets: testimony.has_sheet.into(),
                     rebuilding: testimony.is_rebuilding,
+                    // It matters only where a quorum is fewer than all peers.
+                    recovering: false,
                     // Nobody warns it that its disk is old, which is the worst case.
                     your_sheets: 0,
                 };
