@@ -34,6 +34,11 @@ impl Data {
         self.nesting.first().map_or(self.column.lanes, |segments| segments.lanes())
     }
 
+    /// At any level of its nesting.
+    pub fn most_rows(&self) -> usize {
+        self.nesting.iter().map(|segments| segments.rows()).fold(self.lanes(), usize::max)
+    }
+
     /// Where each lane's list lies among [`Self::rows`].
     pub fn segments(&self) -> Result<&Arc<Segments>, Error> {
         self.nesting.first().ok_or(Error::Invalid("a scalar is used as a list"))

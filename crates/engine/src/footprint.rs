@@ -2,6 +2,7 @@
 //!
 //! This is an abstract interpretation: it runs the program on bounds for the lengths of its lists, in place of
 //! the lists. The bounds on rows and turns hold whatever the bids say. The bytes that a row takes are an estimate.
+//! They leave out what the engine spends on a small batch to save exchanges, which it keeps to some tens of MiB.
 //!
 //! Two things rest on it: which parties may be admitted, and how a round is cut into batches. The second picks the
 //! mask of every gate, so raise `Compiled::VERSION` with any change here.
@@ -12,7 +13,7 @@ use bulkhead_language::{
     ir::{Block, Op, Statement, Var},
     scalar::Binary,
 };
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::atomic::Ordering};
 
 /// The compiler refuses a range that may be longer, unless it only numbers the rows of a list.
 const LONGEST_RANGE: u64 = 4096;
@@ -20,6 +21,8 @@ const LONGEST_RANGE: u64 = 4096;
 /// shares and the gates that wait on them.
 const SCALAR_BYTES: u64 = 32;
 const BYTES_A_BIT: u64 = 3;
+/// A list that only waits to be read takes its shares, or a word for each scalar in the clear. We count so many times that.
+const WAITING_SLACK: u64 = 2;
 /// Loops cost time more than memory. A budget allows one turn for so many of its bytes.
 const BUDGET_BYTES_A_TURN: u64 = 1024;
 /// Rows are numbered in 32 bits.
@@ -31,7 +34,7 @@ const TURNS_FOLLOWED: u64 = 8;
 pub struct Footprint {
     /// Of the longest list.
     pub rows: u64,
-    /// Of the step that takes the most.
+    /// Of the step that takes the most, or of all the variables that are alive at once if that is more.
     pub memory_bytes: u64,
     /// Of all loops, which run one after another.
     pub turns: u64,
@@ -46,12 +49,18 @@ impl Engine {
             sizes: vec![Size::default(); self.compiled.program.variables.len()],
             lanes: vec![1],
             comparisons: BTreeMap::new(),
+            alive_bytes: 0,
             footprint: Footprint::default(),
         };
-        for statement in self.compiled.program.stages.iter().flatten() {
-            analysis.statement(statement);
-        }
+        let statements: Vec<_> = self.compiled.program.stages.iter().flatten().collect();
+        analysis.block(&statements, &[]);
         analysis.footprint
+    }
+
+    /// The most rows that any variable has had, in any batch that this engine or a clone of it has cleared.
+    /// It is what [`Footprint::rows`] bounds, if each batch was one auction.
+    pub fn most_rows_built(&self) -> u64 {
+        self.most_rows.load(Ordering::Relaxed)
     }
 
     /// The memory that each bid may take, in an auction of about so many. It is remembered, so it is cheap.
@@ -142,7 +151,19 @@ struct Analysis<'a> {
     lanes: Vec<u64>,
     /// The two sides of each comparison of single scalars.
     comparisons: BTreeMap<Var, [Var; 2]>,
+    /// Of the variables that wait to be read, in this block and those around it.
+    alive_bytes: u128,
     footprint: Footprint,
+}
+
+/// Its operands, and all that its body reads.
+fn reads(statement: &Statement) -> Vec<Var> {
+    let mut variables = statement.op.operands();
+    if let Some(body) = statement.op.body() {
+        variables.extend(&body.yields);
+        variables.extend(body.statements.iter().flat_map(reads));
+    }
+    variables
 }
 
 impl Analysis<'_> {
@@ -152,6 +173,42 @@ impl Analysis<'_> {
 
     fn lanes(&self) -> u64 {
         self.lanes[self.depth()]
+    }
+
+    fn block(&mut self, statements: &[&Statement], yields: &[Var]) {
+        let end = statements.len();
+        let mut last_read = BTreeMap::new();
+        for (index, statement) in statements.iter().enumerate() {
+            // An output is held until the stage ends.
+            let until = if matches!(statement.op, Op::Output { .. }) { end } else { index };
+            for var in reads(statement) {
+                let last = last_read.entry(var).or_insert(until);
+                *last = until.max(*last);
+            }
+        }
+        last_read.extend(yields.iter().map(|&var| (var, end)));
+
+        let mut freed_bytes = vec![0; end + 1];
+        for (index, statement) in statements.iter().enumerate() {
+            self.statement(statement);
+            for var in &statement.results {
+                let bytes = u128::from(self.waiting_bytes(*var));
+                self.alive_bytes += bytes;
+                freed_bytes[last_read.get(var).copied().unwrap_or(index)] += bytes;
+            }
+            let alive_bytes = u64::try_from(self.alive_bytes).unwrap_or(u64::MAX);
+            self.footprint.memory_bytes = self.footprint.memory_bytes.max(alive_bytes);
+            self.alive_bytes -= freed_bytes[index];
+        }
+        self.alive_bytes -= freed_bytes[end];
+    }
+
+    fn waiting_bytes(&self, var: Var) -> u64 {
+        let size = &self.sizes[var.index()];
+        let scalars = size.lists.last().map_or(self.lanes[size.depth], |lists| lists.rows);
+        let bits = u64::from(self.compiled.program[var].ty.scalar.bits());
+        let bytes = if self.compiled.mechanism(var).is_clear() { 8 } else { (3 * bits).div_ceil(8) };
+        scalars.saturating_mul(WAITING_SLACK * bytes)
     }
 
     fn statement(&mut self, statement: &Statement) {
@@ -344,9 +401,8 @@ impl Analysis<'_> {
 
     fn body(&mut self, body: &Block, arguments: Vec<Size>) -> Vec<Size> {
         self.define(&body.parameters, arguments);
-        for statement in &body.statements {
-            self.statement(statement);
-        }
+        let statements: Vec<_> = body.statements.iter().collect();
+        self.block(&statements, &body.yields);
         let yields = self.read_all(&body.yields);
         // The next turn of a loop around this body must not take its variables for ones from outside.
         for var in body.statements.iter().flat_map(|statement| &statement.results).chain(&body.parameters) {

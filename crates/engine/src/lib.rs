@@ -39,7 +39,7 @@ pub use rehearsal::{Rehearsal, rehearse, rehearse_with};
 use bulkhead_compiler::Compiled;
 use bulkhead_language::{Mismatch, interface::Interface};
 use layout::Layout;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, atomic::AtomicU64};
 
 /// One compiled program, ready to be run in any role. Cheap to clone.
 #[derive(Clone)]
@@ -50,6 +50,8 @@ pub struct Engine {
     shape: Shape,
     /// [`Engine::bytes_a_bid`], for each power of two.
     bytes_a_bid: Arc<[OnceLock<u64>; 32]>,
+    /// See [`Engine::most_rows_built`].
+    most_rows: Arc<AtomicU64>,
 }
 
 /// No error depends on a secret, so where one operator meets one, all do.
@@ -74,7 +76,8 @@ impl Engine {
     pub fn new(compiled: Arc<Compiled>) -> Self {
         let layouts =
             (0..compiled.interface().inputs.len()).map(|input| Layout::of(&compiled, input)).collect();
-        Self { shape: estimate::shape(&compiled), compiled, layouts, bytes_a_bid: Arc::default() }
+        let shape = estimate::shape(&compiled);
+        Self { shape, compiled, layouts, bytes_a_bid: Arc::default(), most_rows: Arc::default() }
     }
 
     /// With circuits of another shape than the program's network calls for, to compare them. Operators that

@@ -26,7 +26,7 @@ use bulkhead_primitives::{Outcome, Party};
 use bulkhead_sharing::{Joint, Rows};
 use carry::{Bequest, Inheritance, Sealed};
 use outputs::Outputs;
-use std::ops::Range;
+use std::{ops::Range, sync::atomic::Ordering};
 
 /// One auction's ending, with the places among the masked bytes of what is still to be opened.
 #[derive(Default)]
@@ -99,6 +99,7 @@ impl Engine {
             carry::restore(&self.compiled, stage, &chosen(inheritances, running), &mut circuit)?;
         let given = Given { auctions: chosen(&batch.auctions, running), inputs, state, carried };
         let effects = machine::run(&self.compiled, stage, given, &mut circuit, joint).await?;
+        self.most_rows.fetch_max(effects.most_rows as u64, Ordering::Relaxed);
         let secrets = secrets(&effects, &mut circuit);
         circuit.evaluate(&secrets, joint).await;
         Ok(effects)

@@ -50,6 +50,8 @@ pub struct Effects {
     /// For each scalar of state, its next value if the stage gave one.
     pub state: Vec<Option<Column>>,
     pub carried: Vec<Data>,
+    /// Of any variable, or any copy of one.
+    pub most_rows: usize,
 }
 
 /// The operands of an [`Op::Output`].
@@ -293,6 +295,7 @@ impl<J: Joint> Machine<'_, J> {
     fn define(&mut self, vars: &[Var], values: Vec<Data>, frame: &Frame) {
         for (&var, mut data) in vars.iter().zip(values) {
             debug_assert_eq!(data.lanes(), frame.lanes);
+            self.effects.most_rows = self.effects.most_rows.max(data.most_rows());
             if self.compiled.options.naive && !self.compiled.mechanism(var).is_clear() {
                 data.column = data.column.concealed(self.circuit);
             }
@@ -322,6 +325,7 @@ impl<J: Joint> Machine<'_, J> {
         }
         let Some(route) = frame.route_from(binding.depth) else { return Ok(binding.data.clone()) };
         let lifted = binding.data.take(self.circuit, route)?;
+        self.effects.most_rows = self.effects.most_rows.max(lifted.most_rows());
         binding.lifted = Some((frame.clone(), lifted.clone()));
         Ok(lifted)
     }

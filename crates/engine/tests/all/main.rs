@@ -1,8 +1,10 @@
 #![cfg(test)]
 
 mod examples;
+mod footprints;
 mod generated;
 mod generator;
+mod list_programs;
 mod operators;
 mod releases;
 mod scattered;

@@ -53,7 +53,10 @@ impl<J: Joint> Machine<'_, J> {
         let (entrants, meetings) = (self.take_columns(rows, &entered), Meetings::of(&heats));
 
         let frame = pair_frame(frame, segments, &entered.then(&meetings.sides[0]));
+        // Meetings are not the program's rows, and `stages` bounds them by itself.
+        let most_rows = self.effects.most_rows;
         let overtakes = self.compare(merge, filled, &entrants, &meetings, &frame).await?;
+        self.effects.most_rows = most_rows;
         let takes: Vec<_> = (0..filled)
             .map(|place| meetings.places_taken(self.circuit, &overtakes, place, merge.places))
             .collect();

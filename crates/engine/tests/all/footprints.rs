@@ -1,0 +1,89 @@
+//! The bound on an auction's rows against the rows that the engine really builds, on random programs.
+
+use crate::{examples::engine, generator::Generator, list_programs};
+use bulkhead_engine::{Engine, rehearse};
+use bulkhead_primitives::Window;
+use bulkhead_workload::{Arbitrary, Workload};
+use std::sync::Arc;
+
+/// A program whose bound is higher is not run.
+const ROWS_MAX: u64 = 100_000;
+
+/// `SEEDS` asks for another number.
+fn programs() -> u64 {
+    std::env::var("SEEDS").map_or(200, |count| count.parse().unwrap())
+}
+
+/// Of any one input, in any stage.
+fn most_bids(engine: &Engine, workload: &Workload) -> u64 {
+    let mut most = 0;
+    for stage in 0..engine.interface().stages.len() as u8 {
+        let batch = engine.batch_of(workload, Window { stage, ..Window::first(0) }).unwrap();
+        for input in &batch.inputs {
+            most = most.max(input.senders.len() as u64);
+        }
+    }
+    most
+}
+
+/// Clears one auction of each program.
+fn assert_bounded(program: impl Fn(u64) -> Engine) {
+    let mut too_low = Vec::new();
+    let mut tight = 0;
+    for seed in 0..programs() {
+        let engine = program(seed);
+        let members = [1, 3, 8][seed as usize % 3];
+        let plan = Arbitrary { rounds: 1, auctions: 1, members, seed, ..Arbitrary::default() };
+        let workload = plan.generate(engine.interface());
+        let bids = most_bids(&engine, &workload);
+        let bound = engine.footprint(bids).rows;
+        if bound > ROWS_MAX {
+            continue;
+        }
+
+        rehearse(&engine, &workload).unwrap();
+        let rows = engine.most_rows_built();
+        if rows > bound {
+            too_low.push(format!("seed {seed}: {bids} bids made {rows} rows, and the bound is {bound}"));
+        }
+        if rows > bids && 2 * rows > bound {
+            tight += 1;
+        }
+    }
+    println!("{tight} bounds are within a factor of two");
+    assert!(too_low.is_empty(), "{too_low:#?}");
+    // Else a bound that is always far too high would pass, and so would programs that build nothing.
+    assert!(tight > programs() / 10);
+}
+
+#[test]
+fn no_program_in_the_core_form_builds_more_rows_than_its_footprint() {
+    assert_bounded(|seed| Engine::new(Arc::new(Generator::program(seed))));
+}
+
+#[test]
+fn no_program_of_growing_lists_builds_more_rows_than_its_footprint() {
+    assert_bounded(|seed| engine(&list_programs::program(seed), false));
+}
+
+#[test]
+fn lists_that_are_alive_together_all_count() {
+    const LISTS: u64 = 64;
+    const BIDS: u64 = 10_000;
+    let mut source = "committee 7 tolerating 2;
+        family Carrier;
+        program wide() {
+            input offers: [u32] from Carrier {read: sender, trust: sender};
+            let list0 = (endorse offers to {trust: all}).map(|offer| offer.value);"
+        .to_string();
+    for list in 0..LISTS {
+        source += &format!("let list{} = list{list}.running_totals(|x| x).map(|(_, sum)| sum);", list + 1);
+    }
+    let sums: Vec<_> = (0..=LISTS).map(|list| format!("list{list}.sum()")).collect();
+    source += &format!("output total to all = declassify [{}].sum() to {{read: all}}; }}", sums.join(", "));
+
+    // A share of 32 bits has three planes.
+    let share_bytes = LISTS * BIDS * 3 * 4;
+    let footprint = engine(&source, false).footprint(BIDS);
+    assert!((share_bytes..4 * share_bytes).contains(&footprint.memory_bytes), "{footprint:?}");
+}
