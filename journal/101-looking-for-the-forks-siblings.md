@@ -26,7 +26,7 @@ afterwards, its receipt shows the new life, and the old worker's receipt does no
 The old worker's seals and holds are refused by the ledger, and all else that it sends follows from the log.
 
 The argument has one soft spot. A worker that restarts on a *copy* of a disk looks whole, and its report counts before it has recovered.
-That is the known risk of restoring a backup, whether the old process is alive or not.
+That is the known risk of restoring a backup, whether the old process is alive or not. [Journal 124](124-four-loose-ends.md) stages it.
 
 ## The model
 `crates/models/tests/consensus_epochs.rs` has four operators, one cheater, and successors on empty disks beside processes that never stop.

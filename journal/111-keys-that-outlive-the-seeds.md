@@ -35,7 +35,7 @@ and the blame that openings already have. The result is an *envelope* of 1,344 b
 new disks with the rest of the record. The encryption is HPKE, to the party's identity key.
 
 It costs one more exchange, so only a program with state pays it, and only for a recipient with no sheet in that window's shard.
-None of Tidewater's four rules has state. We have not measured it, nor tested it with cheaters. It also gives something up: that party's identity key now opens
+None of Tidewater's four rules has state. We have not measured it, and tested it with cheaters only [later](124-four-loose-ends.md). It also gives something up: that party's identity key now opens
 that epoch for good. The threat model says so.
 
 One trap: an output may go to a party that is admitted just as the window clears. Operators at different points in the log would

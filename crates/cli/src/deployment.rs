@@ -55,7 +55,8 @@ pub struct Compilation {
     #[arg(long, value_name = "N")]
     #[arg(value_parser = clap::value_parser!(u8).range(1..=i64::from(Shape::LARGEST.streams())))]
     pub streams: Option<u8>,
-    /// The memory that one auction may take. No party is admitted whose slots could make one larger
+    /// The memory that one auction may take. No party is admitted whose slots could make one larger.
+    /// Below 256, rounds are also cleared in batches of this size
     #[arg(long, value_name = "MIB", default_value_t = bulkhead_deployment::AUCTION_BUDGET_BYTES >> 20)]
     pub auction_budget: u64,
 }
@@ -88,8 +89,10 @@ impl Compilation {
         let doublings = Shape::STANDARD.block_groups().ilog2() as u8;
         let shape =
             Shape::new(self.streams.unwrap_or(rule.engine.streams()), doublings).unwrap_or(Shape::STANDARD);
-        let most_bids = rule.engine.most_bids_within(self.auction_budget.saturating_mul(1 << 20));
+        let budget_bytes = self.auction_budget.saturating_mul(1 << 20);
+        let most_bids = rule.engine.most_bids_within(budget_bytes);
+        let batch_bytes = budget_bytes.min(bulkhead_deployment::BATCH_BYTES_MAX);
         let program = bulkhead_deployment::describe(name, &rule.source, &rule.engine, shards, shape);
-        Program { max_auction_bids: Some(most_bids), ..program }
+        Program { max_auction_bids: Some(most_bids), batch_bytes, ..program }
     }
 }

@@ -16,6 +16,8 @@ use std::sync::Arc;
 
 /// The memory that one auction may take, unless the operators state another budget.
 pub const AUCTION_BUDGET_BYTES: u64 = 1 << 30;
+/// The memory that one batch takes, unless the budget for an auction is smaller.
+pub const BATCH_BYTES_MAX: u64 = 256 << 20;
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
@@ -37,6 +39,7 @@ pub fn describe(name: &str, source: &str, engine: &Engine, shards: u16, shape: S
         shards,
         shape,
         max_auction_bids: Some(engine.most_bids_within(AUCTION_BUDGET_BYTES)),
+        batch_bytes: BATCH_BYTES_MAX,
     }
 }
 

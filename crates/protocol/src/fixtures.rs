@@ -58,6 +58,7 @@ pub fn ledger_of(committee: Committee, shards: u16) -> Ledger {
         shards,
         shape: bulkhead_sharing::Shape::SMALL,
         max_auction_bids: Some(5 * 256),
+        batch_bytes: 256 << 20,
     });
     let bidder = |party| Bidder {
         party,

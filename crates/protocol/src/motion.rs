@@ -68,6 +68,9 @@ pub struct Program {
     /// The most bids that one input may have in one auction: as many as the operators' budget for an auction
     /// pays for. The ledger admits no party whose slots could add up to more. `None` is no budget.
     pub max_auction_bids: Option<u64>,
+    /// The memory that one batch of auctions is meant to take. How a round is cut picks the masks, so this is never
+    /// one operator's own setting.
+    pub batch_bytes: u64,
 }
 
 impl Program {

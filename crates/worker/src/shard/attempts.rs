@@ -49,7 +49,11 @@ impl Attempts {
                 window = %live.window,
                 attempts = self.failed,
                 pause_s = pause.as_secs(),
-                "this worker keeps stopping while it clears a window; it may need more memory"
+                memory_mib = worker.config.memory_bytes >> 20,
+                batch_mib = live.post.program.batch_bytes >> 20,
+                "this worker keeps stopping while it clears a window. If it is killed for its memory, give the \
+                 machine `memory_mib`: the window's bids were taken on that promise. To run on less afterwards, lower \
+                 `memory_mib`, and deploy the rule with an --auction-budget of a quarter of it at most"
             );
             worker.host.sleep(pause).await;
         }

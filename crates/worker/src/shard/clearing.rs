@@ -8,7 +8,7 @@ use super::{
     envelopes::Envelopes,
     lasting, pool,
     results::{Audience, Results},
-    table::{BATCH_BYTES, Lot, Table},
+    table::{Lot, Table},
     window::Live,
 };
 use crate::worker::Worker;
@@ -31,6 +31,8 @@ use tokio::sync::mpsc;
 
 /// From this long before the close, the table is kept in order all the time.
 const FINAL_STRETCH: Duration = Duration::from_millis(500);
+/// Even a batch of few bids can take this much, since the engine then spends gates to save exchanges.
+const BATCH_BYTES_MIN: u64 = 64 << 20;
 
 pub struct Computed {
     pub agreed: Arc<AgreedSet>,
@@ -164,7 +166,8 @@ async fn evaluate(
     let Some(streams) = computation.evaluate(inputs, pads, carry_pads) else { return pending().await };
 
     let places = agreed.sheets.iter().map(|(place, _)| *place);
-    let lots = table.deal(auctions, places, streams.len(), |bids| post.engine.bytes_a_bid(bids));
+    let batch_bytes = post.program.batch_bytes;
+    let lots = table.deal(auctions, places, streams.len(), batch_bytes, |bids| post.engine.bytes_a_bid(bids));
     if lacks_memory(post, shard, &lots) {
         return pending().await;
     }
@@ -181,7 +184,7 @@ async fn evaluate(
         ))
     };
     // Streams start in order everywhere. So operators that run fewer at once still meet in the first that is left.
-    let at_once = (memory_bytes / 4 / BATCH_BYTES).max(1) as usize;
+    let at_once = (memory_bytes / 4 / batch_bytes.max(BATCH_BYTES_MIN)).max(1) as usize;
     let mut unstarted = streams.into_iter().zip(lots).enumerate().map(start);
     let mut tasks: VecDeque<_> = unstarted.by_ref().take(at_once).collect();
     let (set, shards) = (agreed.clone(), post.program.shards);

@@ -21,12 +21,8 @@ use std::{ops::Range, sync::Arc};
 
 /// What an auction weighs before it has any bid, in lines.
 const AUCTION_WEIGHT: usize = 2;
-/// A batch takes no more auctions once it weighs this much, which bounds the memory of its circuit.
-const BATCH_WEIGHT: usize = 1 << 18;
 /// A line weighs one for each of these that the program may need for it.
 const BYTES_A_WEIGHT: u64 = 1 << 10;
-/// What a batch needs at most, unless one auction alone needs more.
-pub const BATCH_BYTES: u64 = BATCH_WEIGHT as u64 * BYTES_A_WEIGHT;
 /// A list that an earlier stage handed on is taken to have a row for so many bytes of the carry.
 const CARRY_BYTES_A_LINE: usize = 4;
 
@@ -174,12 +170,13 @@ impl Table {
 
     /// Deals the shard's auctions out to the streams in runs of about equal weight, and each run into batches.
     /// `agreed` are the places of the sheets that count, and `bytes_a_bid` is the memory that the program needs
-    /// for each bid of an auction with so many.
+    /// for each bid of an auction with so many. A batch needs about `batch_bytes`, unless one auction needs more.
     pub fn deal(
         mut self,
         auctions: Vec<Auction>,
         agreed: impl Iterator<Item = u32>,
         streams: usize,
+        batch_bytes: u64,
         bytes_a_bid: impl Fn(u64) -> u64,
     ) -> Vec<Vec<Lot>> {
         self.auctions.resize_with(auctions.len(), Lines::default);
@@ -201,7 +198,8 @@ impl Table {
         for (lines, auction) in lines.iter_mut().zip(&auctions) {
             *lines += auction.carry.len() / CARRY_BYTES_A_LINE;
         }
-        let weights: Vec<_> = lines.iter().map(|&lines| weight(lines, &bytes_a_bid)).collect();
+        let batch_weight = (batch_bytes / BYTES_A_WEIGHT).clamp(1, u32::MAX.into()) as usize;
+        let weights: Vec<_> = lines.iter().map(|&lines| weight(lines, batch_weight, &bytes_a_bid)).collect();
 
         let counts = counts.contains(&false).then(|| Arc::<[bool]>::from(counts));
         let deferred = Arc::<[_]>::from(deferred);
@@ -221,21 +219,24 @@ impl Table {
                 most_lines: lines[first..next].iter().max().map_or(0, |&most| most as u64),
             }
         };
-        plan(&weights, streams).into_iter().map(|sizes| sizes.into_iter().map(&mut lot).collect()).collect()
+        plan(&weights, streams, batch_weight)
+            .into_iter()
+            .map(|sizes| sizes.into_iter().map(&mut lot).collect())
+            .collect()
     }
 }
 
 /// Of an auction with so many lines. One that fills a batch weighs no more than that, since it cannot be split.
-fn weight(lines: usize, bytes_a_bid: impl Fn(u64) -> u64) -> usize {
+fn weight(lines: usize, batch_weight: usize, bytes_a_bid: impl Fn(u64) -> u64) -> usize {
     let lines = (AUCTION_WEIGHT + lines) as u64;
     let weight_a_line = (bytes_a_bid(lines) / BYTES_A_WEIGHT).max(1);
-    lines.saturating_mul(weight_a_line).min(BATCH_WEIGHT as u64) as usize
+    lines.saturating_mul(weight_a_line).min(batch_weight as u64) as usize
 }
 
 /// For each stream, how many auctions each of its batches has.
-fn plan(weights: &[usize], streams: usize) -> Vec<Vec<usize>> {
+fn plan(weights: &[usize], streams: usize, batch_weight: usize) -> Vec<Vec<usize>> {
     let total: usize = weights.iter().sum();
-    let batches_a_stream = total.div_ceil(streams * BATCH_WEIGHT).max(1);
+    let batches_a_stream = total.div_ceil(streams * batch_weight).max(1);
     let mut sizes = vec![0; streams * batches_a_stream];
     let mut before = 0;
     for weight in weights {
@@ -307,19 +308,21 @@ mod tests {
     use bulkhead_protocol::fixtures::*;
     use bulkhead_sharing::Seeds;
 
+    const BATCH_WEIGHT: usize = 1 << 18;
+
     #[test]
     fn streams_are_balanced_and_batches_bounded() {
-        assert_eq!(plan(&[], 2), [[0; 0]; 2]);
-        assert_eq!(plan(&[6, 2, 2, 2], 2), [[1], [3]]);
-        assert_eq!(plan(&[BATCH_WEIGHT / 4; 16], 2), [[4, 4], [4, 4]]);
+        assert_eq!(plan(&[], 2, BATCH_WEIGHT), [[0; 0]; 2]);
+        assert_eq!(plan(&[6, 2, 2, 2], 2, BATCH_WEIGHT), [[1], [3]]);
+        assert_eq!(plan(&[BATCH_WEIGHT / 4; 16], 2, BATCH_WEIGHT), [[4, 4], [4, 4]]);
     }
 
     #[test]
     fn a_rule_whose_cost_grows_with_the_square_of_its_bids_gets_smaller_batches() {
-        let linear = [weight(1000, |_| 500); 64];
-        let quadratic = [weight(1000, |bids| 64 * bids); 64];
-        assert_eq!(plan(&linear, 1), [[64]]);
-        assert_eq!(plan(&quadratic, 1), [[4; 16]]);
+        let linear = [weight(1000, BATCH_WEIGHT, |_| 500); 64];
+        let quadratic = [weight(1000, BATCH_WEIGHT, |bids| 64 * bids); 64];
+        assert_eq!(plan(&linear, 1, BATCH_WEIGHT), [[64]]);
+        assert_eq!(plan(&quadratic, 1, BATCH_WEIGHT), [[4; 16]]);
     }
 
     /// The program's hash covers the engine's order of gates, and not this. An operator that restarted on a release
@@ -328,7 +331,7 @@ mod tests {
     fn the_plan_changes_only_with_the_version_of_compiled_programs() {
         let weights: Vec<_> = (0..3000).map(|auction| AUCTION_WEIGHT + auction * auction % 1001).collect();
         assert_eq!(
-            plan(&weights, 3),
+            plan(&weights, 3, BATCH_WEIGHT),
             [[501, 498], [503, 498], [503, 497]],
             "raise `Compiled::VERSION` before changing this"
         );
@@ -354,7 +357,10 @@ mod tests {
             held.iter().for_each(|sheet| table.add(sheet.clone()));
             let counted = (0..).zip(&held).filter(|(_, sheet)| agreed.iter().any(|it| it.id() == sheet.id()));
             let auctions = (0..AUCTIONS).map(|number| Auction { number, ..Auction::default() }).collect();
-            let lots = table.deal(auctions, counted.map(|(place, _)| place), 2, |_| 0).into_iter().flatten();
+            let lots = table
+                .deal(auctions, counted.map(|(place, _)| place), 2, 1 << 28, |_| 0)
+                .into_iter()
+                .flatten();
             let offers = lots.map(|lot| lot.into_batch(window).inputs.remove(0));
             offers.map(|bids| (bids.counts, bids.senders, bids.sealed)).collect::<Vec<_>>()
         };
