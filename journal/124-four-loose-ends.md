@@ -26,7 +26,12 @@ How a round is cut picks the masks, so the size must be in the log. We did not a
 for one auction, and are told to keep it at a quarter of their memory. A batch is now that budget, or 256 MiB if that is less.
 
 That was not enough. With 400 MiB and a budget of 64 stated, six carriers that flood `market` still had the workers killed, in the third
-of four streams.
+of four streams. Sheets were allowed all of the stated memory, while triples and batches each took a quarter on top, and the record of what
+was sent grows with the bids. So sheets now leave 1 GiB for clearing, or half of the memory if that is less. With that half, the same flood
+was cut short and the round was published in 8 s, with no kill and a peak of 311 MiB.
+
+Operators that state nothing, and have 400 MiB, still get no result until memory is added: they have signed for more bids than fit. The
+worker's log now says so, and what to state next time.
 
 ## The bound on rows, against the engine
 The engine now notes the most rows that any variable has had. Two generators test the bound against it: the one for the core form,
