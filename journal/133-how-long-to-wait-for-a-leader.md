@@ -18,7 +18,7 @@ another hop: 165 ms for each such leader at 60 ms apart, on a path that is other
 | the next two both fall silent | 17.50 | 11.34 | 183 ms |
 | the next two lose power | 16.46 | 11.36 | 184 ms |
 | the next two each vote until their own turn | not counted | 12.31 | 212 ms |
-| the next two are killed | 10.99 | 8.37 | 94 ms |
+| the next two are killed | 10.99 | 8.37 or 11.32 | 94 or 182 ms |
 
 With 1 s a hop the log had used 8 views by the second close, against 7 at 30 ms, both before and after.
 
@@ -31,7 +31,7 @@ With 1 s a hop the log had used 8 views by the second close, against 7 at 30 ms,
 *That killed leaders would add a hop at most*, since their connections close. The test said 11.32. In the simulator half of the peers notice a kill
 late, so too few passed the leader over. Those who had noticed either death should still have joined the two who gave up, and did not.
 They judged absence by having no round trips on record, which a last echo in flight can undo. They now go by whether the peer is known to vote.
-The simulator was changed in the same step, to close a connection a hop later and not at once, so the 8.37 is owed to both. It depends on who notices,
-and the test holds a kill only to the bound of a power cut.
+The simulator was changed in the same step, to close a connection a hop later and not at once, and the count fell to 8.37. After unrelated changes had
+shifted the simulator's draws it was 11.32 again. It depends on who notices, so the test holds a kill only to the bound of a power cut.
 
 **Still slow:** two stalling leaders in a row add more than 150 ms. Each failed view costs a hop of votes, and Simplex fails them one at a time.
