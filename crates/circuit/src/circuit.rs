@@ -209,6 +209,14 @@ impl Circuit {
         Wire::of(self.node(lanes, true, Moment::default(), OnceLock::from(bits), None))
     }
 
+    /// By how many layers half of these wires are ready before the last.
+    pub fn lead(&self, wires: &[Wire]) -> u32 {
+        let mut layers: Vec<_> =
+            wires.iter().filter(|wire| wire.is_shared()).map(|wire| self.ready(wire)).collect();
+        layers.sort_unstable();
+        layers.last().map_or(0, |last| last - layers[layers.len() / 2])
+    }
+
     /// The layer after which a wire's bits can be known.
     pub(crate) fn ready(&self, wire: &Wire) -> u32 {
         wire.node.as_ref().map_or(0, |node| node.moment.layer).max(self.now)

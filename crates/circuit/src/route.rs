@@ -42,6 +42,13 @@ impl Route {
         Self(Arc::new(Inner { id, sources, indices, method: OnceLock::new(), selection: OnceLock::new() }))
     }
 
+    /// For moving a wire or two along indices in no order. Transposing them would cost as much as for twenty.
+    pub fn sparse(sources: usize, indices: Vec<u32>) -> Self {
+        let route = Self::new(sources, indices);
+        route.0.method.get_or_init(|| Method::Sparse);
+        route
+    }
+
     /// Keeps the lanes for which `keep` says so.
     pub fn keeping(keep: impl ExactSizeIterator<Item = bool>) -> Self {
         let sources = keep.len();

@@ -17,6 +17,8 @@ const WIDE_FROM_BITS: u64 = 800_000;
 const FASTEST_MEGABITS: u64 = 2_500;
 /// With wide gates more batches run side by side, so that one's bytes leave while the others wait.
 const WIDE_STREAMS: u8 = 8;
+/// So only about one bit in so many holds anything up.
+const OVERLAP: u64 = 2;
 /// A product that is ready costs only the drawing of its mask.
 const PREPARED_PRODUCT: u64 = Shape::OPENED_BIT / 8;
 /// One that is made on demand costs a whole bit to each peer, where a folded opening costs half of one.
@@ -56,7 +58,7 @@ pub fn shape(compiled: &Compiled) -> Shape {
         );
     }
     let opened_bits = 2 * usable_bits / u64::from(WIDE_STREAMS);
-    Shape::wide(opened_bits * Shape::OPENED_BIT, PREPARED_PRODUCT)
+    Shape::wide(OVERLAP * opened_bits * Shape::OPENED_BIT, PREPARED_PRODUCT)
 }
 
 fn peers(compiled: &Compiled) -> u64 {
@@ -67,6 +69,21 @@ impl Engine {
     /// How many streams the cost model counts on.
     pub fn streams(&self) -> u8 {
         if self.shape.is_wide() { WIDE_STREAMS } else { Layout::STANDARD.streams() }
+    }
+
+    pub fn has_wide_gates(&self) -> bool {
+        self.shape.is_wide()
+    }
+
+    /// What clearing this batch would use, from its public part alone. `None` if it cannot be run as it stands.
+    pub fn usage_of(&self, mut batch: Batch) -> Option<Usage> {
+        // Peers see how much we prepare. If that depended on our shares, it would tell two cheaters of a third.
+        for plane in batch.inputs.iter_mut().flat_map(|bids| &mut bids.sealed) {
+            plane.fill(0);
+        }
+        let mut joint = InTheClear::default();
+        self.clear(&batch, &mut joint).now_or_never()?.ok()?;
+        Some(joint.usage)
     }
 
     /// With the circuits that are quickest when no product has been prepared. They give the same results.

@@ -74,14 +74,17 @@ impl Segments {
         self.longest().next_power_of_two().ilog2()
     }
 
-    /// Cuts each run into the fewest groups of at most so many rows, as evenly as can be. Returns each lane's
+    /// Cuts each run into the fewest groups of at most `most(length)` rows, as evenly as can be. Returns each lane's
     /// groups, and each group's rows.
-    pub fn cut(&self, most: u32) -> (Segments, Segments) {
-        let sizes = self.lengths().flat_map(|length| {
-            let groups = length.div_ceil(most);
-            (0..groups).map(move |group| (length + group) / groups)
-        });
-        (Self::new(self.lengths().map(|length| length.div_ceil(most))), Self::new(sizes))
+    pub fn cut(&self, most: impl Fn(u32) -> u32) -> (Segments, Segments) {
+        let mut groups_of_lanes = Vec::with_capacity(self.lanes());
+        let mut sizes = Vec::new();
+        for length in self.lengths() {
+            let groups = length.div_ceil(most(length));
+            groups_of_lanes.push(groups);
+            sizes.extend((0..groups).map(|group| (length + group) / groups));
+        }
+        (Self::new(groups_of_lanes), Self::new(sizes))
     }
 
     /// From the lanes to the rows: each row's lane.

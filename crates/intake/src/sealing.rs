@@ -28,6 +28,7 @@ pub struct AgreedSet {
 #[derive(Default)]
 pub(crate) struct Sealing {
     pub closed: bool,
+    prepared_percent: u8,
     own: Option<Signed<Seal>>,
     claims: BTreeMap<OperatorId, Claim>,
     /// The agreed set of this shard, once it is fixed and all here.
@@ -61,6 +62,11 @@ impl Intake {
         self.advance(ledger);
     }
 
+    /// Sets what our seal will say of the pool, if it has not been signed yet.
+    pub fn note_prepared(&mut self, percent: u8) {
+        self.sealing.prepared_percent = percent;
+    }
+
     pub fn is_closed(&self) -> bool {
         self.sealing.closed
     }
@@ -91,8 +97,12 @@ impl Intake {
             return;
         }
         if self.sealing.own.is_none() && self.book.synced == self.book.len() && self.is_seal_wanted(ledger) {
-            let seal =
-                Seal { shard: self.seat.shard, life: self.seat.life, book: Extent::of(&self.book.ids) };
+            let seal = Seal {
+                shard: self.seat.shard,
+                life: self.seat.life,
+                book: Extent::of(&self.book.ids),
+                prepared_percent: self.sealing.prepared_percent,
+            };
             let seal = Signed::new(seal, ledger.roster(), self.seat.me, &self.seat.key);
             self.assembly.add_seal(seal.clone());
             self.sealing.own = Some(seal);

@@ -152,12 +152,27 @@ impl Computation {
     /// Prepares for so many gates in all, evenly over the streams, in place of whatever was wanted before.
     /// Operators need not want the same: each joins in whatever t + 1 others are making.
     pub fn want(&self, usage: &Usage) {
-        let shape = self.shared.context.shape;
-        let mut wanted = Vec::new();
-        for (template, blocks) in usage.scaled(1, shape.streams().into()).blocks(shape) {
-            wanted.extend((0..shape.streams()).map(|stream| (Series { stream, template }, blocks)));
-        }
+        let wanted = self.blocks_for(usage);
         self.shared.with_pool(|pool, turn| pool.want(turn, &wanted));
+    }
+
+    /// How much of what these gates need is ready, in hundredths.
+    pub fn prepared_percent(&self, usage: &Usage) -> u8 {
+        let needed = self.blocks_for(usage);
+        let pool = self.shared.pool.lock();
+        let all: u64 = needed.iter().map(|&(_, blocks)| u64::from(blocks)).sum();
+        let ready: u64 =
+            needed.iter().map(|&(series, blocks)| u64::from(blocks.min(pool.ready_blocks(series)))).sum();
+        (100 * ready / all.max(1)) as u8
+    }
+
+    fn blocks_for(&self, usage: &Usage) -> Vec<(Series, u32)> {
+        let shape = self.shared.context.shape;
+        let mut all = Vec::new();
+        for (template, blocks) in usage.scaled(1, shape.streams().into()).blocks(shape) {
+            all.extend((0..shape.streams()).map(|stream| (Series { stream, template }, blocks)));
+        }
+        all
     }
 
     /// How many products are made and not yet taken by a stream.

@@ -30,7 +30,7 @@ struct Pace {
 
 const PATIENCE_TICK: Duration = Duration::from_millis(10);
 /// Before the close, receipts and seals must not queue behind products.
-const AHEAD_OF_NEED: Pace = Pace { depth: 2, patience: 30, link_parts: 3 };
+const AHEAD_OF_NEED: Pace = Pace { depth: 2, patience: 30, link_parts: 2 };
 const DURING_EVALUATION: Pace = Pace { depth: 8, patience: 5, link_parts: 1 };
 /// Timers are coarse, so the pool may run so far ahead of its pace.
 const BURST: Duration = Duration::from_millis(4);
@@ -115,6 +115,10 @@ impl Pool {
         // A peer that only joins in starts a trip later than those who want the block.
         let trip_ticks = (context.network.round_trip.as_millis() / PATIENCE_TICK.as_millis()) as u32;
         Pace { depth: pace.depth * stretch(context), patience: pace.patience + trip_ticks / 2, ..pace }
+    }
+
+    pub fn ready_blocks(&self, series: Series) -> u32 {
+        self.supplies.get(&series).map_or(0, |supply| supply.ready.len() as u32)
     }
 
     pub fn ready_products(&self, shape: Shape) -> u64 {

@@ -9,7 +9,6 @@ use crate::{
 use bulkhead_primitives::{AuctionId, Digest, Party};
 use bulkhead_sharing::{
     Carry, CarryPads, GROUP_BITS, Gates, Joint, Layer, Outcome, PadBook, RandomBits, Rows, Shares, Template,
-    Usage,
     folding::Unfolder,
     opening::{self, Opened, Vector, VectorName},
     triples::{Block, Corrections, Span},
@@ -35,7 +34,6 @@ pub struct Stream {
     corrections: BTreeMap<Template, (u32, Corrections)>,
     and_gates: u64,
     exchanges: u64,
-    usage: Usage,
     random: RandomBits,
     pads: Arc<PadBook>,
     carry_read: Option<Arc<CarryPads>>,
@@ -106,7 +104,6 @@ impl Stream {
             corrections: BTreeMap::new(),
             and_gates: 0,
             exchanges: 0,
-            usage: Usage::default(),
             random: seeds.random_bits(shard, number),
             pads,
             carry_read,
@@ -123,10 +120,6 @@ impl Stream {
     /// How many layers and openings it has waited for, one after another.
     pub fn exchanges(&self) -> u64 {
         self.exchanges
-    }
-
-    pub fn usage(&self) -> &Usage {
-        &self.usage
     }
 
     /// Gives these gates the next products of their template, in pieces that each lie in one block.
@@ -244,7 +237,6 @@ impl Joint for Stream {
         let mut outcome = Outcome { outputs: Vec::new(), revealed: Vec::new() };
         let mut pieces = Vec::new();
         self.exchanges += 1;
-        self.usage.add_layer(&layer);
         for (place, gates) in layer.gates.iter().enumerate() {
             assert!(gates.inputs.iter().all(|input| input.words() == gates.words()));
             self.and_gates += (64 * gates.words() * gates.template.products()) as u64;

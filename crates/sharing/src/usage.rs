@@ -48,6 +48,15 @@ impl Usage {
         products
     }
 
+    /// How many bits the gates open.
+    pub fn opened_bits(&self) -> u64 {
+        let mut bits = 0u64;
+        for (template, &groups) in &self.0 {
+            bits = bits.saturating_add(groups.saturating_mul((template.inputs() * GROUP_BITS) as u64));
+        }
+        bits
+    }
+
     /// How many blocks of each template that takes.
     pub fn blocks(&self, shape: Shape) -> impl Iterator<Item = (Template, u32)> {
         self.0.iter().map(move |(&template, &groups)| {

@@ -127,6 +127,13 @@ impl Circuit {
 
     /// Whether exactly none of the wires is set, whether exactly one is, and so on: `counts` flags in all.
     pub fn exactly(&mut self, wires: &[Wire], counts: usize) -> Vec<Wire> {
+        if counts == 1 && self.shape.is_wide() {
+            // Few groups, so that a choice under this flag can take them for its own flags.
+            let groups = wires.len().div_ceil(Template::MAX_FAN_IN).max(1);
+            let in_groups: Vec<_> =
+                wires.chunks(wires.len().div_ceil(groups).max(1)).map(|it| self.any(it)).collect();
+            return vec![!self.any(&in_groups)];
+        }
         if counts == 1 {
             return vec![!self.any(wires)];
         }

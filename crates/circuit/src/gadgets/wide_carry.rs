@@ -11,10 +11,13 @@ fn template_for(merge: &Range<usize>) -> Template {
 }
 
 impl Shape {
-    /// What [`Circuit::less`] costs for so many pairs of secret numbers.
-    pub fn comparison(self, bits: usize, lanes: usize) -> Cost {
+    /// What [`Circuit::less`] costs for so many pairs of secret numbers, whose top bit is ready `lead` layers
+    /// after the others. The layers count from then.
+    pub fn comparison(self, bits: usize, lanes: usize, lead: u32) -> Cost {
         if self.is_wide() {
-            return Tree::cheapest(self, &vec![0; bits + 1], lanes, template_for).cost;
+            let mut arrivals = vec![0; bits];
+            arrivals.push(lead);
+            return Tree::cheapest(self, &arrivals, lanes, template_for).cost;
         }
         let small = Cost { layers: bits as u32, work: self.price(Template::AND, bits * lanes) };
         let shallow = Cost { layers: (bits + 1).next_power_of_two().ilog2(), work: 2 * small.work };

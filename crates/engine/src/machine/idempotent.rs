@@ -57,7 +57,7 @@ impl Idempotent {
     /// Turns each group of neighbouring rows into one. Returns the shape of the rows that are left.
     pub fn play(&self, circuit: &mut Circuit, lists: &Segments, rows: &mut [Column]) -> Segments {
         let size = self.cheapest_group(circuit.shape(), lists, rows);
-        let (next, groups) = lists.cut(size);
+        let (next, groups) = lists.cut(|_| size);
         let member = |place: u32| {
             let rows =
                 groups.runs().filter(|run| run.len() > 1).map(|run| (run.start + place).min(run.end - 1));

@@ -145,7 +145,7 @@ impl<J: Joint> Machine<'_, J> {
         self.define(parameters, arguments, frame);
         self.forget(&plan.unused);
         for step in &plan.steps {
-            self.open_if_any(&step.reads).await;
+            self.open_if_any(&self.read_in_the_clear(step)).await;
             let home = self.home(step, frame).clone();
             let results = self.execute(step, &home).await?;
             self.define(&step.statement.results, results, &home);
@@ -156,6 +156,21 @@ impl<J: Joint> Machine<'_, J> {
         let results = self.read_all(yields, frame);
         self.forget(&plan.own_yields);
         results
+    }
+
+    /// The variables that must be opened before a step, if they have been released.
+    ///
+    /// An opening need not wait for its own flag. Until it is opened, that variable holds shares of the *released*
+    /// flag, already zeroed under every condition and abort around it. So the value can be zeroed under those
+    /// shares, and the two opened together. The flag from before its release would not do: it lacks those conditions.
+    fn read_in_the_clear(&self, step: &Step) -> Vec<Var> {
+        let mut reads = step.reads.clone();
+        if let Some(flag) = plan::flag_of_release(&step.statement.op)
+            && self.compiled.mechanism(step.statement.results[0]).is_clear()
+        {
+            reads.retain(|&var| var != flag);
+        }
+        reads
     }
 
     /// What does not depend on a body's row is computed around the body, where there are fewer lanes.
@@ -284,9 +299,12 @@ impl<J: Joint> Machine<'_, J> {
         let wires: Number = secrets.flat_map(|binding| binding.data.column.wires(self.circuit)).collect();
         let mut opened = self.circuit.open(&wires, self.joint).await.into_iter();
         for var in vars {
-            let Some(Binding { data: Data { column, .. }, .. }) = &mut self.bindings[var.index()] else {
+            let Some(Binding { data: Data { column, .. }, lifted, .. }) = &mut self.bindings[var.index()]
+            else {
                 continue;
             };
+            // A copy that an inner frame took is still in shares.
+            *lifted = None;
             let wires: Number = opened.by_ref().take(column.scalar.bits() as usize).collect();
             *column = Column::clear(column.scalar, bulkhead_circuit::public_values(&wires, column.lanes));
         }

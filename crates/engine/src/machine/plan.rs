@@ -1,4 +1,4 @@
-//! When each variable is read for the last time.
+//! The order in which a block's statements run, and when each variable is read for the last time.
 //!
 //! Letting go of a variable then does two things: its memory is freed, and gates that only it held die
 //! before they cost anything.
@@ -7,7 +7,7 @@ use bulkhead_language::{
     ir::{Op, Statement, Var},
     scalar::Binary,
 };
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
 pub struct Plan<'a> {
@@ -40,11 +40,54 @@ impl<'a> Plan<'a> {
         let mut live: BTreeSet<Var> = yields.iter().copied().collect();
         let own_yields = live.intersection(&own).copied().collect();
 
-        let mut steps: Vec<_> =
-            statements.iter().rev().filter_map(|statement| Step::new(statement, &own, &mut live)).collect();
+        let mut steps: Vec<_> = openings_last(statements)
+            .into_iter()
+            .rev()
+            .filter_map(|statement| Step::new(statement, &own, &mut live))
+            .collect();
         steps.reverse();
         let unused = parameters.iter().copied().filter(|parameter| !live.remove(parameter)).collect();
         (Self { steps, unused, own_yields }, live)
+    }
+}
+
+/// Puts off whatever reads a released value until all that does not has run.
+///
+/// Reading such a value costs an exchange. This way more values share it, and so do the gates that are built by then.
+fn openings_last(statements: &[Statement]) -> Vec<&Statement> {
+    // For each variable: after how many openings it is defined, and whether reading it takes one more.
+    let mut defined = BTreeMap::<Var, (u32, bool)>::new();
+    let mut last_effect = 0;
+    let mut ordered = Vec::with_capacity(statements.len());
+    for statement in statements {
+        let mut openings = 0;
+        statement.visit(&mut |inner| {
+            let yields = inner.op.body().map_or(&[][..], |body| &body.yields);
+            for var in inner.op.operands().iter().chain(yields) {
+                let (before, is_released) = defined.get(var).copied().unwrap_or_default();
+                let is_opened = is_released && flag_of_release(&statement.op) != Some(*var);
+                openings = openings.max(before + u32::from(is_opened));
+            }
+        });
+        // Outputs and aborts keep their order: the first abort that holds is the one that counts.
+        if statement.results.is_empty() {
+            openings = openings.max(last_effect);
+            last_effect = openings;
+        }
+        for &result in &statement.results {
+            defined.insert(result, (openings, matches!(statement.op, Op::Declassify { .. })));
+        }
+        ordered.push((openings, statement));
+    }
+    ordered.sort_by_key(|&(openings, _)| openings);
+    ordered.into_iter().map(|(_, statement)| statement).collect()
+}
+
+/// The flag under which a value is released, unless it is that value itself.
+pub fn flag_of_release(op: &Op) -> Option<Var> {
+    match *op {
+        Op::Declassify { value, when: Some(when), .. } if when != value => Some(when),
+        _ => None,
     }
 }
 

@@ -36,12 +36,7 @@ impl<J: Joint> Machine<'_, J> {
             }
         }
         if let Some(merge) = self.secret_merge(body, &segments, &rows) {
-            for stage in merge.stages(&segments, &rows, self.circuit.shape(), self.bids) {
-                segments = match stage.levels {
-                    1 => self.play_pairs(body, &segments, &mut rows, frame).await?,
-                    _ => self.play_heats(&merge, stage, &segments, &mut rows, frame).await?,
-                };
-            }
+            segments = self.play_tournament(&merge, body, segments, &mut rows, frame).await?;
         }
         while segments.longest() > 1 {
             segments = self.play_pairs(body, &segments, &mut rows, frame).await?;
@@ -57,7 +52,7 @@ impl<J: Joint> Machine<'_, J> {
     }
 
     /// One level. Returns the shape of the rows that are left.
-    async fn play_pairs(
+    pub(super) async fn play_pairs(
         &mut self,
         body: Body<'_>,
         segments: &Segments,

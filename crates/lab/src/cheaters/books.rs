@@ -32,13 +32,13 @@ impl Book {
         let ledger = insider.ledger.as_ref()?;
         let ids: Vec<_> = sheets.iter().map(|sheet| sheet.id(ledger.roster().genesis())).collect();
         let life = ledger.life(Scope::of(shard), insider.me);
-        let seal = insider.sign(Seal { shard, life, book: Extent::of(&ids) })?;
+        let seal = insider.sign(Seal { shard, life, book: Extent::of(&ids), prepared_percent: u8::MAX })?;
         Some(Self { seal, ids, sheets, holds: BTreeMap::new() })
     }
 
     /// Sends a peer all that it needs to hold the book.
     pub fn show(&self, insider: &Insider, peer: OperatorId) {
-        let Seal { shard, life, book: Extent { sheets, .. } } = self.seal.statement;
+        let Seal { shard, life, book: Extent { sheets, .. }, .. } = self.seal.statement;
         let book = BookName { author: insider.me, life };
         let page = Intake::Page { book, start: 0, ids: self.ids.clone(), sheets };
         for message in [page, Intake::Sealed(self.seal.clone()), Intake::Sheets(self.sheets.clone())] {

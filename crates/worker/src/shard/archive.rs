@@ -107,8 +107,6 @@ struct Shelves {
     /// Windows too old to be live, whose records have to come from a peer.
     missing: BTreeSet<Window>,
     watchers: BTreeMap<Window, BTreeMap<Party, Watcher>>,
-    /// For each stage, what it took the last time.
-    and_gates: BTreeMap<u8, u64>,
 }
 
 impl Shelves {
@@ -200,10 +198,6 @@ impl Archive {
         }
     }
 
-    pub fn usual_ands(&self, stage: u8) -> u64 {
-        self.shelves.read(|shelves| shelves.and_gates.get(&stage).copied().unwrap_or(0))
-    }
-
     /// Dropped if the window is not stored, or if too much is being asked.
     pub fn ask(&self, window: Window, query: Query) {
         if self.is_stored(window) {
@@ -260,7 +254,6 @@ impl Archive {
             if shelves.recent.len() > RECENT_WINDOWS {
                 shelves.recent.pop_first();
             }
-            shelves.and_gates.insert(window.stage, cleared.and_gates);
             (shelves.early.remove(&window), shelves.watchers.remove(&window).unwrap_or_default())
         });
         let head = &announcement.publication.head;

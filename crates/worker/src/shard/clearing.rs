@@ -8,10 +8,10 @@ use super::{
     envelopes::Envelopes,
     lasting, pool,
     results::{Audience, Results},
-    table::{Lot, Table},
+    table::{Lot, SampleRequest, Table},
     window::Live,
 };
-use crate::worker::Worker;
+use crate::{view::View, worker::Worker};
 use bulkhead_engine::{Auction, Dormant, Engine};
 use bulkhead_host::{Mesh, Task};
 use bulkhead_intake::AgreedSet;
@@ -21,7 +21,7 @@ use bulkhead_protocol::{
     ledger::Stand,
     record::Carry,
     results::{AuctionResult, Cleared},
-    seal::agreed_set_digest,
+    seal::{agreed_set_digest, is_prepared},
 };
 use bulkhead_sharing::{Evidence, PadBook};
 use bytes::Bytes;
@@ -79,11 +79,13 @@ pub async fn clear(live: &Live, from_desk: mpsc::UnboundedReceiver<Handover>, me
 
     let bids = Arc::new(Mutex::new(Vec::new()));
     let table = Table::new(&post.program.form.inputs, post.program.shards, pads.clone(), memory_bytes / 16);
-    let filling = worker.host.spawn_heavy(fill_table(live.clone(), table, from_desk, bids.clone()));
+    let (samples, sample_requests) = mpsc::channel(1);
+    let filling =
+        worker.host.spawn_heavy(fill_table(live.clone(), table, from_desk, sample_requests, bids.clone()));
     let support = async {
         futures::join!(
             shun_the_named(worker, computation),
-            pool::fill(live, computation, &bids, memory_bytes)
+            pool::fill(live, computation, pool::Arrivals { bids: &bids, samples }, memory_bytes)
         );
         pending().await
     };
@@ -118,6 +120,7 @@ async fn fill_table(
     live: Live,
     mut table: Table,
     mut from_desk: mpsc::UnboundedReceiver<Handover>,
+    mut sample_requests: mpsc::Receiver<SampleRequest>,
     bids: Arc<Mutex<Vec<usize>>>,
 ) -> (Table, AgreedSet) {
     let (worker, mut closed) = (&live.post.worker, false);
@@ -138,6 +141,13 @@ async fn fill_table(
                 }
                 Handover::Agreed(agreed) => return (table, agreed),
             },
+            Some(SampleRequest { offset, answer }) = sample_requests.recv() => {
+                let post = &live.post;
+                let auctions = auctions_of(post, &worker.view(), live.window);
+                let streams = post.program.shape.streams().into();
+                let bytes_a_bid = |bids| post.engine.bytes_a_bid(bids);
+                answer.send(table.sample(auctions, streams, offset, post.program.batch_bytes, bytes_a_bid)).ok();
+            }
             () = live.mailbox.progress.until(|progress| progress.closed && !closed) => closed = true,
         }
     }
@@ -171,11 +181,17 @@ async fn evaluate(
     if lacks_memory(post, shard, &lots) {
         return pending().await;
     }
+    // Every vector signs `inputs`, which covers the seals and so this choice too.
+    let is_prepared = is_prepared(&agreed.seals);
+    let engine = if is_prepared { post.engine.clone() } else { post.engine.unprepared() };
+    if engine.has_wide_gates() {
+        tracing::info!(path = if is_prepared { "wide-prepared" } else { "wide-unprepared" }, %shard, "chose the circuits");
+    }
     let last = streams.len() - 1;
     let start = |(place, (stream, lots))| {
         let dormant = dormant.take_if(|_| place == last).unwrap_or_default();
         worker.host.spawn_heavy(run_stream(
-            post.engine.clone(),
+            engine.clone(),
             live.window,
             stream,
             lots,
@@ -242,14 +258,18 @@ fn lacks_memory(post: &Post, shard: Shard, lots: &[Vec<Lot>]) -> bool {
 /// The shard's auctions; `None` if we are so late that the ledger has forgotten them.
 fn listed(post: &Post, window: Window) -> Option<Vec<Auction>> {
     let view = post.worker.view();
+    let is_agreed = view.deployment(post.deployment).stand(window) == Stand::Agreed;
+    is_agreed.then(|| auctions_of(post, &view, window))
+}
+
+fn auctions_of(post: &Post, view: &View, window: Window) -> Vec<Auction> {
     let numbers = (u32::from(post.index)..).step_by(post.program.shards.into());
     let auction = |(number, parameters): (_, &Vec<u64>)| Auction {
         number,
         parameters: parameters.clone(),
         ..Auction::default()
     };
-    (view.deployment(post.deployment).stand(window) == Stand::Agreed)
-        .then(|| numbers.zip(post.listing(&view, window.round)).map(auction).collect())
+    numbers.zip(post.listing(view, window.round)).map(auction).collect()
 }
 
 /// What some of a shard's auctions came to.

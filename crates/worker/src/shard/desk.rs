@@ -42,6 +42,8 @@ pub enum Mail {
     /// The clock has reached the window's close.
     Due,
     /// The window's record is stored, so its journal can go.
+    /// How much of the pool is ready.
+    Prepared(u8),
     Finish,
 }
 
@@ -185,6 +187,7 @@ impl Clerk {
                 }
             }
             Mail::Inherit(journal, grace) => self.intake.inherit(&journal, grace, ledger),
+            Mail::Prepared(percent) => self.intake.note_prepared(percent),
             Mail::Close => self.intake.close(ledger),
             Mail::Due => self.intake.close_by_clock(ledger),
             Mail::Finish => self.finished = true,

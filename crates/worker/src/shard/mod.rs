@@ -79,6 +79,8 @@ pub struct Post {
     life: OnceLock<Life>,
     serving: AtomicBool,
     need: Mutex<Need>,
+    /// For each stage, what its latest window was expected to use.
+    usual_usage: Mutex<BTreeMap<u8, bulkhead_sharing::Usage>>,
 }
 
 /// Serves a shard until the task is dropped.
@@ -135,6 +137,7 @@ impl Post {
             life: OnceLock::new(),
             serving: AtomicBool::new(false),
             need: Mutex::default(),
+            usual_usage: Mutex::default(),
         });
         worker.posts.lock().insert((deployment, index), Arc::downgrade(&post));
 

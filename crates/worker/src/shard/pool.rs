@@ -1,37 +1,64 @@
-//! Deciding how much to get ready before the close: triples, and memory to compute in.
+//! Deciding how much to get ready before the close: prepared products, and memory to compute in.
 //!
 //! Any amount is right: a stream that runs out makes more. The aim is that none does, and that little is wasted.
-//! So the pool follows the bids as they arrive, and starts from what the last round took.
+//! So the pool follows the bids as they arrive, and starts from what the last round was expected to take.
+//!
+//! Our seal says how much of the expected need is ready, and the log's seals choose the circuits by that. Nothing
+//! else here can affect what is computed.
 
-use super::window::{LULL, Live};
+use super::{
+    desk::Mail,
+    table::SampleRequest,
+    window::{LULL, Live},
+};
+use bulkhead_engine::Engine;
 use bulkhead_host::Host;
 use bulkhead_joint::Computation;
+use bulkhead_primitives::Time;
+use bulkhead_protocol::seal::PREPARED_FROM_PERCENT;
 use bulkhead_sharing::Usage;
 use parking_lot::Mutex;
 use std::time::Duration;
+use tokio::sync::{mpsc, oneshot};
 
 const REVIEW: Duration = Duration::from_millis(100);
-/// A larger round makes the rest of its triples as it goes.
-const ANDS_MAX: u64 = 1 << 29;
+/// A rehearsal on real bids takes an eighth of the engine's work for a round, so they are kept this far apart.
+const REHEARSAL_GAP: Duration = Duration::from_secs(1);
+/// Until the window is certified, a product takes two bits: its correction, and our part of it for laggards.
+const PRODUCTS_A_BYTE: u64 = 4;
 
-/// `bids` is how many have come so far, for each input. Triples and reserve take a quarter of `memory_bytes` at most.
-pub async fn fill(live: &Live, computation: &Computation, bids: &Mutex<Vec<usize>>, memory_bytes: u64) {
-    let most_ands = ANDS_MAX.min(memory_bytes / 4 / (Reserve::BYTES_AN_AND + 1));
+/// How the pool learns of the bids that have come so far.
+pub struct Arrivals<'a> {
+    /// For each input.
+    pub bids: &'a Mutex<Vec<usize>>,
+    pub samples: mpsc::Sender<SampleRequest>,
+}
+
+/// What the window is expected to use.
+struct Forecast<'a> {
+    live: &'a Live,
+    arrivals: Arrivals<'a>,
+    /// The latest estimate, how many bids it was for, and when it was made.
+    usage: Usage,
+    bids: u64,
+    made_at: Time,
+    samples_taken: usize,
+}
+
+/// Prepared products and the reserve take a quarter of `memory_bytes` at most.
+pub async fn fill(live: &Live, computation: &Computation, arrivals: Arrivals<'_>, memory_bytes: u64) {
     let (post, worker) = (&live.post, &live.post.worker);
-    // How many bids the latest estimate was for. One takes milliseconds, so it waits for an eighth more.
-    let mut estimated = 0;
-    let mut estimate = async || {
-        let bids = bids.lock().clone();
-        let total: usize = bids.iter().sum();
-        if total <= estimated + estimated / 8 {
-            return Usage::default();
-        }
-        let (engine, stage) = (post.engine.clone(), live.window.stage);
-        let auctions = post.listing(&worker.view(), live.window.round).len();
-        let usage = worker.host.compute(move || engine.estimate(stage, auctions, &bids).usage).await;
-        estimated = total;
-        usage
+    let most_products = memory_bytes / 8 * PRODUCTS_A_BYTE;
+    let want = |usage: &Usage| computation.want(&usage.with_products(usage.products().min(most_products)));
+    let mut forecast = Forecast {
+        live,
+        arrivals,
+        usage: Usage::default(),
+        bids: 0,
+        made_at: Time::default(),
+        samples_taken: 0,
     };
+    let mut prepared_percent = 0;
 
     let ahead = async {
         if let Some(previous) = post.previous(live.window) {
@@ -39,15 +66,24 @@ pub async fn fill(live: &Live, computation: &Computation, bids: &Mutex<Vec<usize
             worker.host.sleep(LULL).await;
         }
         worker.view.until(|view| post.listing(view, live.window.round).len() > 0).await;
-        let usual = post.archive.usual_ands(live.window.stage);
-        let (mut ands, mut reserve) = (usual / 10 * 11, Reserve::default());
-        let mut wanted = Usage::default();
+        let usual = post.usual_usage.lock().get(&live.window.stage).cloned().unwrap_or_default();
+        let mut wanted = usual.scaled(11, 10);
+        let mut reserve = Reserve::default();
         loop {
-            wanted.cover(&estimate().await.scaled(5, 4));
-            ands = ands.max(wanted.products()).min(most_ands);
-            computation.want(&wanted.with_products(ands));
+            if forecast.is_stale() {
+                forecast.renew(&post.engine).await;
+                // Batches differ in which gates they take, so what any sample took stays wanted.
+                wanted.cover(&forecast.usage.scaled(5, 4));
+            }
+            want(&wanted);
+            let percent = computation.prepared_percent(&forecast.for_all_bids());
+            // If the desk has no room for this, it is told at the next review.
+            if percent != prepared_percent && live.mailbox.desk.try_send(Mail::Prepared(percent)).is_ok() {
+                prepared_percent = percent;
+            }
             // The allocator has kept what the last round used.
-            reserve.grow(&worker.host, ands.saturating_sub(usual / 4 * 5)).await;
+            let opened_bits = forecast.usage.opened_bits().saturating_sub(usual.opened_bits());
+            reserve.grow(&worker.host, opened_bits.min(memory_bytes / 8)).await;
             worker.host.sleep(REVIEW).await;
         }
     };
@@ -56,10 +92,73 @@ pub async fn fill(live: &Live, computation: &Computation, bids: &Mutex<Vec<usize
         () = live.mailbox.progress.until(|progress| progress.closed) => {}
         () = ahead, if !worker.config.cold => {}
     }
+    if forecast.bids > 0 {
+        post.usual_usage.lock().insert(live.window.stage, forecast.for_all_bids());
+    }
+
     // The log now takes a while to agree, and the processors have nothing else to do.
-    let usage = estimate().await;
-    if usage.products() > 0 {
-        computation.want(&usage.with_products(usage.products().min(most_ands)));
+    if prepared_percent < PREPARED_FROM_PERCENT {
+        want(&Usage::default());
+        forecast.renew(&post.engine.unprepared()).await;
+    }
+    want(&forecast.for_all_bids());
+}
+
+impl Forecast<'_> {
+    fn bids_so_far(&self) -> u64 {
+        self.arrivals.bids.lock().iter().sum::<usize>() as u64
+    }
+
+    fn is_stale(&self) -> bool {
+        let post = &self.live.post;
+        if post.engine.has_wide_gates() {
+            let is_time = post.worker.host.now() >= self.made_at + REHEARSAL_GAP;
+            return is_time && self.bids_so_far() > self.bids + self.bids / 16;
+        }
+        self.bids_so_far() > self.bids + self.bids / 8
+    }
+
+    /// The latest estimate, scaled up for the bids that have come since.
+    fn for_all_bids(&self) -> Usage {
+        self.usage.scaled(self.bids_so_far(), self.bids)
+    }
+
+    async fn renew(&mut self, engine: &Engine) {
+        let post = &self.live.post;
+        let bids = self.arrivals.bids.lock().clone();
+        let total = bids.iter().sum::<usize>() as u64;
+        if total == 0 {
+            return;
+        }
+        // With wide gates it matters which templates are used, and that depends on the lengths of the real lists.
+        let rehearsed = if engine.has_wide_gates() { self.rehearse(engine).await } else { None };
+        self.usage = match rehearsed {
+            Some(usage) => usage,
+            None => {
+                let engine = engine.clone();
+                let stage = self.live.window.stage;
+                let auctions = post.listing(&post.worker.view(), self.live.window.round).len();
+                post.worker.host.compute(move || engine.estimate(stage, auctions, &bids).usage).await
+            }
+        };
+        self.bids = total;
+        self.made_at = post.worker.host.now();
+    }
+
+    /// Runs one stream's worth of the auctions with their secrets blanked, and scales that up.
+    async fn rehearse(&mut self, engine: &Engine) -> Option<Usage> {
+        let (answer, sample) = oneshot::channel();
+        let request = SampleRequest { offset: self.samples_taken, answer };
+        self.samples_taken += 1;
+        self.arrivals.samples.send(request).await.ok()?;
+        let sample = sample.await.ok()??;
+        let engine = engine.clone();
+        let window = self.live.window;
+        let rehearse = move || {
+            let usage = engine.usage_of(sample.lot.into_batch(window))?;
+            Some(usage.scaled(sample.all_bids, sample.bids))
+        };
+        self.live.post.worker.host.compute(rehearse).await
     }
 }
 
@@ -69,12 +168,12 @@ pub async fn fill(live: &Live, computation: &Computation, bids: &Mutex<Vec<usize
 struct Reserve(Vec<Vec<u8>>);
 
 impl Reserve {
-    const BYTES_AN_AND: u64 = 2;
     const PIECE_BYTES: usize = 31 << 20;
     const PIECES_MAX: u64 = 8;
 
-    async fn grow(&mut self, host: &Host, ands: u64) {
-        let pieces = (ands * Self::BYTES_AN_AND / Self::PIECE_BYTES as u64).min(Self::PIECES_MAX);
+    /// The computation takes about a byte for each bit that it opens.
+    async fn grow(&mut self, host: &Host, bytes: u64) {
+        let pieces = (bytes / Self::PIECE_BYTES as u64).min(Self::PIECES_MAX);
         while (self.0.len() as u64) < pieces {
             self.0.push(host.compute(|| vec![1; Self::PIECE_BYTES]).await);
         }

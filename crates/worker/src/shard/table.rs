@@ -18,6 +18,7 @@ use bulkhead_protocol::{
 };
 use bulkhead_sharing::{PadBook, Rows};
 use std::{ops::Range, sync::Arc};
+use tokio::sync::oneshot;
 
 /// What an auction weighs before it has any bid, in lines.
 const AUCTION_WEIGHT: usize = 2;
@@ -47,7 +48,7 @@ struct Sharer {
     pads: Arc<PadBook>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Lines {
     lines: Vec<Line<Source>>,
     /// For each bid, its clear bytes and then its three planes.
@@ -75,6 +76,20 @@ pub struct Lot {
     lines: Vec<Lines>,
     /// Of any one auction.
     pub most_lines: u64,
+}
+
+/// A copy of some auctions as they stand, about as many as one stream will get.
+pub struct Sample {
+    pub lot: Lot,
+    pub bids: u64,
+    /// Of all streams, if each were as busy as those that have any auction.
+    pub all_bids: u64,
+}
+
+/// Asks for a [`Sample`]. Different offsets give different auctions.
+pub struct SampleRequest {
+    pub offset: usize,
+    pub answer: oneshot::Sender<Option<Sample>>,
 }
 
 impl Sharer {
@@ -168,6 +183,41 @@ impl Table {
         Some(place + 1)
     }
 
+    /// One in every so many of the shard's auctions, but no more than a batch. `None` if none of those has a bid.
+    pub fn sample(
+        &self,
+        auctions: Vec<Auction>,
+        streams: usize,
+        offset: usize,
+        batch_bytes: u64,
+        bytes_a_bid: impl Fn(u64) -> u64,
+    ) -> Option<Sample> {
+        let stride = streams.min(auctions.len()).max(1);
+        let mut lot = Lot {
+            sharer: self.sharer.clone(),
+            counts: None,
+            deferred: Arc::default(),
+            first: 0,
+            auctions: Vec::new(),
+            lines: Vec::new(),
+            most_lines: 0,
+        };
+        let batch_weight = batch_weight(batch_bytes);
+        let mut room = batch_weight;
+        for (auction, lines) in auctions.into_iter().zip(&self.auctions).skip(offset % stride).step_by(stride)
+        {
+            let weight = weight(lines.lines.len(), batch_weight, &bytes_a_bid);
+            if weight < room {
+                room -= weight;
+                lot.auctions.push(auction);
+                lot.lines.push(lines.clone());
+            }
+        }
+        let bids = lot.lines.iter().map(|lines| lines.lines.len() as u64).sum();
+        let all_bids = (self.bids.iter().sum::<usize>() * streams / stride) as u64;
+        (bids > 0).then_some(Sample { lot, bids, all_bids })
+    }
+
     /// Deals the shard's auctions out to the streams in runs of about equal weight, and each run into batches.
     /// `agreed` are the places of the sheets that count, and `bytes_a_bid` is the memory that the program needs
     /// for each bid of an auction with so many. A batch needs about `batch_bytes`, unless one auction needs more.
@@ -198,7 +248,7 @@ impl Table {
         for (lines, auction) in lines.iter_mut().zip(&auctions) {
             *lines += auction.carry.len() / CARRY_BYTES_A_LINE;
         }
-        let batch_weight = (batch_bytes / BYTES_A_WEIGHT).clamp(1, u32::MAX.into()) as usize;
+        let batch_weight = batch_weight(batch_bytes);
         let weights: Vec<_> = lines.iter().map(|&lines| weight(lines, batch_weight, &bytes_a_bid)).collect();
 
         let counts = counts.contains(&false).then(|| Arc::<[bool]>::from(counts));
@@ -224,6 +274,10 @@ impl Table {
             .map(|sizes| sizes.into_iter().map(&mut lot).collect())
             .collect()
     }
+}
+
+fn batch_weight(batch_bytes: u64) -> usize {
+    (batch_bytes / BYTES_A_WEIGHT).clamp(1, u32::MAX.into()) as usize
 }
 
 /// Of an auction with so many lines. One that fills a batch weighs no more than that, since it cannot be split.

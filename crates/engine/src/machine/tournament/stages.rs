@@ -1,102 +1,192 @@
-//! Which levels of a tournament to play at once. Only public sizes decide, and only whole numbers are used.
+//! How large the heats of a tournament are. Only public sizes decide, and only whole numbers are used.
+//!
+//! All the lists of a batch go through the same stages, so the longest decides how many there are. Each list then
+//! takes the smallest heats that get it to the top in that many: a heat costs the square of its size.
 
-use super::{Merge, Stage};
+use super::Merge;
 use crate::{column::Column, segments::Segments};
-use bulkhead_circuit::Shape;
+use bulkhead_circuit::{Circuit, Cost, Number, Shape};
+use bulkhead_sharing::Template;
+use std::collections::BTreeMap;
 
+/// The limits on a heat's size that are tried. Each is the most that some number of wide gates can count.
+const LARGEST_HEATS: [u32; 5] = [2, 4, 8, 15, 22];
 /// Spent to save one layer, however dear it is. Heats can cost the square of their rows, and this keeps a batch's
-/// ANDs in proportion to its bids, which is what an estimate counts on.
+/// work in proportion to its bids, which is what an estimate counts on.
 const MOST_ANDS_A_BID: u64 = 6;
-/// These two bound the memory of one stage.
-const MOST_COMPARISONS: u64 = 1 << 18;
-const MOST_ANDS: u64 = 1 << 25;
+const MOST_ANDS_A_BID_WHEN_WIDE: u64 = 48;
+/// This bounds the memory of one stage.
+const MOST_COMPARED_BITS: u64 = 1 << 25;
 
-/// Prices are in ANDs, and so is a layer.
+/// What to play next.
+pub enum Stage {
+    /// One level, which runs the body as it stands.
+    Pairs,
+    Heats(Heats),
+}
+
+/// The first of some stages of heats.
+#[derive(Clone, Copy)]
+pub struct Heats {
+    largest: u32,
+    stages: u32,
+}
+
+impl Heats {
+    /// The most entrants that a heat of a list of this length has now.
+    pub fn size(self, length: u32) -> u32 {
+        (2..self.largest).find(|&size| self.reach(size) >= u64::from(length)).unwrap_or(self.largest)
+    }
+
+    /// How long a list can be that starts with heats of this size.
+    ///
+    /// A stage with heats of h costs h/2 meetings an entrant, and leaves one entrant in h. So the total is least
+    /// when each stage's heats are half the square of those before.
+    fn reach(self, mut size: u32) -> u64 {
+        let mut reach = 1u64;
+        for _ in 0..self.stages {
+            reach = reach.saturating_mul(size.into());
+            size = (size * size / 2).clamp(size, self.largest);
+        }
+        reach
+    }
+}
+
+/// For each length of a list that is still contested, how many lists have it.
+type Lengths = BTreeMap<u32, u64>;
+
 struct Prices {
-    layer: u64,
-    places: u64,
-    key_bits: u64,
-    row_bits: u64,
-    /// Each length that some lists have, and how many they are.
-    lengths: Vec<(u64, u64)>,
+    shape: Shape,
+    places: usize,
+    key_bits: usize,
+    row_bits: usize,
+}
+
+/// The rows as they enter a stage.
+#[derive(Clone, Copy)]
+struct Entry {
+    /// How many places of an array can hold a row.
+    filled: usize,
+    /// By how many layers most bits of the key are ready before the last. A comparison gets those layers for free.
+    lead: u32,
+}
+
+/// What one stage of heats comes to.
+#[derive(Default)]
+struct Field {
+    largest_heat: usize,
+    entrants: usize,
+    meetings: usize,
 }
 
 impl Merge {
-    /// The cheapest way from the foot of the tree to its top. A stage of one level runs the body as it stands.
-    pub fn stages(&self, segments: &Segments, rows: &[Column], shape: Shape, bids: usize) -> Vec<Stage> {
+    /// The first stage of the cheapest way to the top. Before it, `filled` places of an array can hold a row.
+    pub fn next_stage(
+        &self,
+        segments: &Segments,
+        rows: &[Column],
+        filled: usize,
+        circuit: &mut Circuit,
+        bids: usize,
+    ) -> Stage {
+        let mut shape = circuit.shape();
         let bits =
-            |fields: &[Vec<usize>]| fields.iter().map(|field| rows[field[0]].varying_bits()).sum::<u64>();
-        let mut lists = vec![0; segments.longest() as usize + 1];
-        segments.lengths().for_each(|length| lists[length as usize] += 1);
-        let prices = Prices {
-            layer: shape.ands_per_layer().min(MOST_ANDS_A_BID * bids.max(segments.rows()) as u64),
-            places: self.places as u64,
-            key_bits: bits(&self.keys),
-            row_bits: bits(&self.fields),
-            lengths: (0..).zip(lists).filter(|&(length, lists)| length > 1 && lists > 0).collect(),
-        };
-
-        // The cheapest way up to each level.
-        let mut ways = vec![(0, Vec::new())];
-        for top in 1..=segments.levels() {
-            let through = |foot: u32| {
-                let ((below, stages), levels) = (&ways[foot as usize], top - foot);
-                let price = if levels == 1 { prices.pairs(foot) } else { prices.heats(foot, levels)? };
-                let stage = Stage { levels, filled: prices.filled(foot) as usize };
-                Some((below + price, [&stages[..], &[stage]].concat()))
-            };
-            ways.extend((0..top).rev().filter_map(through).min_by_key(|(price, _)| *price));
+            |fields: &[Vec<usize>]| fields.iter().map(|field| rows[field[0]].varying_bits() as usize).sum();
+        let ands_a_bid = if shape.is_wide() { MOST_ANDS_A_BID_WHEN_WIDE } else { MOST_ANDS_A_BID };
+        shape.exchange =
+            shape.exchange.min(ands_a_bid * shape.price(Template::AND, bids.max(segments.rows())));
+        let prices =
+            Prices { shape, places: self.places, key_bits: bits(&self.keys), row_bits: bits(&self.fields) };
+        let mut lengths = Lengths::new();
+        for length in segments.lengths().filter(|&length| length > 1) {
+            *lengths.entry(length).or_default() += 1;
         }
-        ways.pop().map_or(Vec::new(), |(_, stages)| stages)
+        let key: Number = self.keys.iter().flat_map(|key| rows[key[0]].wires(circuit)).collect();
+        prices.cheapest(&lengths, Entry { filled, lead: circuit.lead(&key) }).0
     }
 }
 
 impl Prices {
-    fn filled(&self, level: u32) -> u64 {
-        self.places.min(1 << level)
-    }
+    /// Of all plans that play some levels in pairs, and the rest in heats.
+    fn cheapest(&self, lengths: &Lengths, entry: Entry) -> (Stage, Cost) {
+        let Some((&longest, _)) = lengths.last_key_value() else { return (Stage::Pairs, Cost::default()) };
+        let (halved, field) = advance(lengths, |_| 2);
+        let rest = self.cheapest(&halved, Entry { filled: self.places.min(2 * entry.filled), lead: 0 }).1;
+        let mut best = (Stage::Pairs, self.pairs(field.meetings, entry) + rest);
 
-    /// Each size that the groups of a stage have, if they are contested, and how many have it.
-    fn groups(&self, foot: u32, levels: u32) -> impl Iterator<Item = (u64, u64)> + Clone {
-        let sizes = self.lengths.iter().flat_map(move |&(length, lists)| {
-            let (entrants, groups) = (length.div_ceil(1 << foot), length.div_ceil(1 << (foot + levels)));
-            let (size, larger) = (entrants / groups, entrants % groups);
-            [(size, (groups - larger) * lists), (size + 1, larger * lists)]
-        });
-        sizes.filter(|&(size, groups)| size > 1 && groups > 0)
-    }
-
-    /// Small or shallow, whichever is cheaper.
-    fn comparing(&self, comparisons: u64) -> u64 {
-        let small = self.key_bits * (self.layer + comparisons);
-        small.min(log2(self.key_bits + 1) * self.layer + 2 * self.key_bits * comparisons)
+        for largest in LARGEST_HEATS {
+            let fewest_stages = (longest - 1).ilog(largest) + 1;
+            let heats = Heats { largest, stages: fewest_stages };
+            if let Some(cost) = self.all_heats(heats, lengths, entry)
+                && self.shape.total(cost) < self.shape.total(best.1)
+            {
+                best = (Stage::Heats(heats), cost);
+            }
+            if largest >= longest {
+                break;
+            }
+        }
+        best
     }
 
     /// One level. The later places of a merge overlap with the next level, but for two layers.
-    fn pairs(&self, level: u32) -> u64 {
-        let (pairs, filled) =
-            (self.groups(level, 1).map(|(_, groups)| groups).sum::<u64>(), self.filled(level));
-        let layers = if filled > 1 { 3 } else { 1 };
-        self.comparing(pairs * filled) + layers * self.layer + pairs * self.row_bits * filled * filled
+    fn pairs(&self, pairs: usize, Entry { filled, lead }: Entry) -> Cost {
+        let comparing = self.shape.comparison(self.key_bits, pairs * filled, lead);
+        let choosing = self.shape.keeping(1, self.row_bits, pairs * filled * filled);
+        let later_places = Cost { layers: if self.places > 1 { 2 } else { 0 }, work: 0 };
+        comparing + choosing + later_places
     }
 
-    fn heats(&self, foot: u32, levels: u32) -> Option<u64> {
-        let (heats, filled) = (self.groups(foot, levels), self.filled(foot));
-        let entrants: u64 = heats.clone().map(|(size, heats)| size * heats).sum();
-        let meetings: u64 = heats.clone().map(|(size, heats)| size * (size - 1) / 2 * heats).sum();
-        let comparisons = meetings * (0..filled).map(|place| filled.min(self.places - place)).sum::<u64>();
-        if comparisons > MOST_COMPARISONS {
+    /// `None` if a stage would take too much memory.
+    fn all_heats(&self, mut heats: Heats, lengths: &Lengths, mut entry: Entry) -> Option<Cost> {
+        let mut cost = Cost::default();
+        let mut lengths = lengths.clone();
+        while !lengths.is_empty() {
+            let (next, field) = advance(&lengths, |length| heats.size(length));
+            cost = cost + self.one_stage(&field, entry)?;
+            entry = Entry { filled: self.places, lead: 0 };
+            lengths = next;
+            heats.stages -= 1;
+        }
+        Some(cost)
+    }
+
+    fn one_stage(&self, field: &Field, Entry { filled, lead }: Entry) -> Option<Cost> {
+        let comparisons =
+            field.meetings * (0..filled).map(|place| filled.min(self.places - place)).sum::<usize>();
+        if (comparisons * self.key_bits) as u64 > MOST_COMPARED_BITS {
             return None;
         }
-        let counting = meetings * filled * self.places * (self.places + 1);
-        let placing = entrants * self.row_bits * (0..filled).map(|place| self.places - place).sum::<u64>();
-        let layers = log2(heats.map(|(size, _)| size - 1).max()?) + 1;
-        (2 * self.key_bits * comparisons + counting + placing <= MOST_ANDS)
-            .then(|| self.comparing(comparisons) + layers * self.layer + counting + placing)
+        // Each row is kept once for each place that it may end up in.
+        let destinations: usize = (0..filled).map(|place| self.places - place).sum();
+        let placing =
+            self.shape.keeping(field.largest_heat - 1, self.row_bits, field.entrants * destinations);
+        // Wide gates count up to seven rivals at once, and a second place takes a further layer beyond that.
+        let counts_in_one = !self.shape.is_wide() || field.largest_heat <= Template::MAX_FAN_IN + 1;
+        let counting = Cost { layers: if self.places == 1 || counts_in_one { 0 } else { 2 }, work: 0 };
+        Some(self.shape.comparison(self.key_bits, comparisons, lead) + counting + placing)
     }
 }
 
-/// Rounded up.
-fn log2(number: u64) -> u64 {
-    number.next_power_of_two().ilog2().into()
+/// Plays one stage on paper, with each list cut as [`Segments::cut`] cuts it.
+fn advance(lengths: &Lengths, size: impl Fn(u32) -> u32) -> (Lengths, Field) {
+    let mut next = Lengths::new();
+    let mut field = Field::default();
+    for (&length, &lists) in lengths {
+        let heats = length.div_ceil(size(length));
+        if heats > 1 {
+            *next.entry(heats).or_default() += lists;
+        }
+        let smaller = (length / heats) as usize;
+        let larger_heats = length % heats;
+        for (entrants, heats) in [(smaller, heats - larger_heats), (smaller + 1, larger_heats)] {
+            if entrants > 1 && heats > 0 {
+                let heats = heats as usize * lists as usize;
+                field.largest_heat = field.largest_heat.max(entrants);
+                field.entrants += entrants * heats;
+                field.meetings += entrants * (entrants - 1) / 2 * heats;
+            }
+        }
+    }
+    (next, field)
 }
