@@ -43,6 +43,10 @@ const CHURN: &[&[u64]] = &[&[1, 2, 3, 4, 5], &[5, 1, 6], &[], &[2, 7, 6, 1], &[3
 
 /// Three shards. Each auction gets the deposit that `deposit` gives for its account.
 fn scenario(rounds: &[&[u64]], deposit: fn(u64) -> u64) -> Scenario {
+    scenario_of(ACCOUNTS, rounds, deposit)
+}
+
+fn scenario_of(source: &str, rounds: &[&[u64]], deposit: fn(u64) -> u64) -> Scenario {
     let workload = |interface: &Interface| {
         let mut auctions = Vec::new();
         let mut rows = Vec::new();
@@ -64,7 +68,7 @@ fn scenario(rounds: &[&[u64]], deposit: fn(u64) -> u64) -> Scenario {
             rows,
         }
     };
-    let mut scenario = Scenario::calm().deploying(ACCOUNTS, workload).unwrap();
+    let mut scenario = Scenario::calm().deploying(source, workload).unwrap();
     Arc::get_mut(&mut scenario.exchanges[0]).unwrap().program.shards = 3;
     scenario
 }
@@ -202,4 +206,30 @@ fn operators_refuse_a_repeated_key_whatever_the_administrator_sends() {
     .unwrap();
     let refusal = answer.unwrap().unwrap_err().to_string();
     assert!(refusal.contains("the same key"), "{refusal}");
+}
+
+#[test]
+fn state_of_several_pages_moves_whole_past_forgers_and_a_renewal() {
+    // Each copy of the balance is a variable of its own, so that a key's state takes over 4 KiB.
+    let mut declarations = String::new();
+    for copy in 0..512 {
+        declarations += &format!("state copy_{copy}: u64 {{read: nobody, trust: all}} = 0;\n");
+    }
+    let mut shifts = String::new();
+    for copy in 1..512 {
+        shifts += &format!("copy_{} = copy_{copy};\n", copy - 1);
+    }
+    let source = ACCOUNTS
+        .replace("input deposit", &format!("{declarations} input deposit"))
+        .replace("output visits", &format!("{shifts} copy_511 = balance; output visits"))
+        .replace("declassify balance", "declassify (balance ^ copy_0 ^ copy_510)");
+    let accounts: Vec<u64> = (0..210).collect();
+    let mut scenario =
+        scenario_of(&source, &[&accounts, &accounts[1..], &accounts[2..]], |account| account + 1);
+    scenario.policy.epoch_s = 4;
+    scenario.meddlers.push(Box::new(|| Box::new(CarryForger::default())));
+
+    let staged = stage(0, scenario, async |_| {}).unwrap();
+    assert!(staged.audits[0].0.shards.iter().all(|record| record.carry.pages().len() > 1));
+    assert!(staged.took("state-moved") > 0 && staged.took("carry-refused") > 0);
 }

@@ -286,3 +286,40 @@ fn a_power_cut_everywhere_at_any_moment_of_an_epochs_end_forks_and_stops_nothing
         }
     });
 }
+
+/// The two take no other part, so every honest operator is needed in every epoch.
+#[test]
+fn two_cheaters_that_end_every_epoch_at_once_do_not_keep_entries_out() {
+    simulate(3, async |cluster| {
+        const CHEATERS: [usize; 2] = [5, 6];
+        const HONEST: [usize; 5] = [0, 1, 2, 3, 4];
+        for cheater in CHEATERS {
+            cluster.machine(cheater).crash();
+        }
+        let end_epochs = async {
+            for life in 1.. {
+                for cheater in CHEATERS {
+                    let entry = announcement(cheater, life, NONCE);
+                    for operator in HONEST {
+                        cluster.submit(operator, entry.clone());
+                    }
+                    cluster.until(|| HONEST.iter().any(|operator| cluster.has(*operator, &entry))).await;
+                }
+            }
+        };
+        let order_entries = async {
+            let mut longest = millis(0);
+            for _ in 0..40 {
+                longest = longest.max(cluster.order(&HONEST).await);
+            }
+            longest
+        };
+        let longest = tokio::select! {
+            biased;
+            longest = order_entries => longest,
+            () = end_epochs => unreachable!("lives do not run out"),
+        };
+        assert!(cluster.endings(0).len() >= 20);
+        assert!(longest < millis(500), "{longest:?}");
+    });
+}
