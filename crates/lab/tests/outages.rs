@@ -5,9 +5,10 @@
 
 #![expect(clippy::unwrap_used, reason = "a test fails by panicking")]
 
+use bulkhead_intake::{Message as Intake, Testimony};
 use bulkhead_lab::{
     cheaters::Cheat,
-    intercept::{Insider, Line, Meddler, Message},
+    intercept::{Insider, Line, Meddler, Message, Peer},
     simulate::{Cluster, Member, Scenario, Staged, stage},
 };
 use bulkhead_primitives::{OperatorId, Time, codec};
@@ -17,6 +18,7 @@ use bulkhead_protocol::{
     ledger::{Entry, Ledger},
 };
 use bulkhead_simulator::Machine;
+use bulkhead_worker::wire::Note;
 use bulkhead_workload::Arbitrary;
 use std::{ops::Range, sync::Arc, time::Duration};
 
@@ -236,4 +238,62 @@ fn the_audit_lists_the_sheets_that_count_on_fewer_than_three_books() {
     assert!(findings.sheets > 0 && findings.thinly_held.len() as u64 == findings.sheets);
     assert_eq!(findings.thinly_held[0].books, ["operator-0", "operator-1"]);
     assert_eq!(audit(3).thinly_held, []);
+}
+
+/// Operators 5 and 6 deny every outage, and keep operators 3 and 4 in recovery until their grace period ends.
+struct DenyAndHoldBack;
+
+impl Meddler for DenyAndHoldBack {
+    fn outgoing(&mut self, insider: &mut Insider, line: &Line, mut message: Message) -> Vec<Message> {
+        if insider.me.0 < 5 {
+            return vec![message];
+        }
+        let is_to_victim = matches!(line.peer, Peer::Operator(OperatorId(3 | 4)));
+        match &mut message {
+            Message::Note(Note::Intake(_, Intake::Report(_))) if is_to_victim => return vec![],
+            Message::Note(Note::Intake(_, Intake::Heartbeat(heartbeat))) => {
+                heartbeat.testimony = Testimony::NoOutage;
+            }
+            _ => {}
+        }
+        vec![message]
+    }
+}
+
+/// All five honest operators have their power back at the same moment.
+#[test]
+fn two_cheaters_cannot_stop_a_move_by_slowing_the_recovery_of_two_witnesses() {
+    let mut scenario = scenario(1);
+    scenario.cheats = [5, 6].map(|operator| (OperatorId(operator), Vec::new())).into();
+    scenario.meddlers.push(Box::new(|| Box::new(DenyAndHoldBack)));
+    let script = async |cluster: &Cluster| power_off(&Clock::of(cluster).await, 0..7, -12.0..-2.0).await;
+    let staged = stage(0, scenario, script).unwrap();
+    assert!(staged.took("intake-after-grace") > 0);
+    assert_every_bid_got_in(&staged);
+}
+
+/// Each shard asks for a move when it is back. The first three must not leave the last without one.
+#[test]
+fn one_power_cut_does_not_use_up_the_moves_of_a_shard_that_comes_back_last() {
+    let workload = Arbitrary { rounds: 1, auctions: 8, members: 2, ..Arbitrary::default() };
+    let mut scenario = Scenario::calm().deploying(LANE, |interface| workload.generate(interface)).unwrap();
+    scenario.workers = 4;
+    scenario.policy.worker_lost_ms = 60_000;
+    let exchange = Arc::get_mut(&mut scenario.exchanges[0]).unwrap();
+    exchange.period = PERIOD;
+    exchange.program.shards = 4;
+    let script = async |cluster: &Cluster| {
+        let clock = Clock::of(cluster).await;
+        clock.at(-12.0).await;
+        machines(cluster, 0..7).iter().for_each(Machine::crash);
+        for (worker, second) in
+            [(None, -2.0), (Some(0), 4.0), (Some(1), 6.0), (Some(2), 8.0), (Some(3), 22.0)]
+        {
+            clock.at(second).await;
+            for node in cluster.nodes().filter(|node| node.worker == worker) {
+                cluster.boot(&Member::Node(node));
+            }
+        }
+    };
+    assert_every_bid_got_in(&stage(0, scenario, script).unwrap());
 }

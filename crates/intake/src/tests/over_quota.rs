@@ -79,3 +79,25 @@ fn quotas_that_add_up_to_more_than_the_memory_leave_room_for_a_small_party() {
     assert!(held.iter().any(|sheet| sheet.id() == bench.id(&small)));
     assert!(held.iter().map(|sheet| sheet.memory_bytes()).sum::<u64>() <= memory_bytes);
 }
+
+/// No operator cheats. Every operator follows the others' books, so it holds the sheets that any of them took.
+#[test]
+fn a_party_that_sends_each_operator_other_sheets_does_not_get_seven_shares_of_the_memory() {
+    let mut bench = Bench::new(0);
+    let memory_bytes = 32 * bench.sheet(0, 0).memory_bytes();
+    for node in &mut bench.nodes {
+        node.intake.limit_memory(memory_bytes);
+    }
+    for turn in 0..20 {
+        for operator in 0..7 {
+            bench.submit(&bench.sheet(0, 7 * turn + operator as u64), [operator]);
+        }
+        bench.wait(4);
+    }
+    let held_bytes: u64 = bench.nodes[0].intake.sheets().iter().map(|sheet| sheet.memory_bytes()).sum();
+    assert!(held_bytes <= memory_bytes, "{held_bytes} of {memory_bytes}");
+
+    let small = bench.sheet(3, 0);
+    bench.submit(&small, 0..7);
+    assert!(bench.is_saved(&small));
+}
