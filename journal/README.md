@@ -106,3 +106,4 @@ If you read only five, read 01, 21, 33, 40 and 71.
 | [137](137-forecasting-the-wait.md) | Forecasting the wait |
 | [132](132-five-hops-to-agree.md) | Five hops from the close to the agreed set |
 | [133](133-how-long-to-wait-for-a-leader.md) | How long to wait for a leader |
+| [123](123-an-independent-attack-on-the-runtime.md) | An independent attack on the runtime's mends |

@@ -7,7 +7,10 @@
 //! until some peer's book lists it, and then it is as if we had fetched it. It never enters our own book by this
 //! way, and gets a receipt only if the log counts it. Whatever is not kept can still be fetched.
 
-use crate::{Intake, quota::Usage};
+use crate::{
+    Intake,
+    quota::{Allowance, Usage},
+};
 use bulkhead_protocol::{
     ledger::Ledger,
     sheet::{CheckedSheet, SheetId},
@@ -33,9 +36,10 @@ impl Intake {
 
     pub(crate) fn keep_late_sheet(&mut self, sheet: CheckedSheet, ledger: &Ledger) {
         let memory_bytes = self.memory_bytes / MEMORY_PARTS;
-        if self.wants_late_sheet(&sheet.id())
-            && self.objection(&sheet, &self.late.usage, memory_bytes, ledger).is_none()
-        {
+        let usage = &self.late.usage;
+        let fits = usage.has_room(&sheet, Allowance::RECEIPTS, ledger)
+            && usage.has_share(&sheet, memory_bytes, ledger);
+        if self.wants_late_sheet(&sheet.id()) && self.objection(&sheet, fits, ledger).is_none() {
             self.late.usage.add(&sheet);
             self.late.sheets.insert(sheet.id(), sheet);
         }

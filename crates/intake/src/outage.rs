@@ -18,7 +18,10 @@ use bulkhead_protocol::{
     ledger::{Deployment, Entry, Ledger},
 };
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 /// A peer that has been silent for this long is out of touch. A busy or distant one is far quicker.
 pub const SILENCE_MAX: Duration = Duration::from_secs(2);
@@ -31,6 +34,9 @@ const HEARTBEAT_LEAD: Duration = Duration::from_secs(2);
 const MOVE_TIME: Duration = Duration::from_secs(1);
 /// How long an operator waits for more reports, once a quorum has answered and their reports do not suffice.
 const REPORTS_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long it waits at most for peers that are recovering.
+/// Two cheaters can keep an honest witness at that for its whole grace period.
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(20);
 /// The close is journaled this many ticks late, so that in a normal close no hold waits for its sync.
 const JOURNAL_AFTER_TICKS: u64 = 4;
 
@@ -63,6 +69,10 @@ pub(crate) struct Outages {
     is_clock_armed: bool,
     /// Each peer's last heartbeat, and when it came.
     heard: BTreeMap<OperatorId, (Time, Heartbeat)>,
+    /// The peers that have asked for our book after a restart, and have sent no heartbeat since.
+    pub recovering: BTreeSet<OperatorId>,
+    /// When the latest of those was heard from again.
+    recovered_at: Time,
     /// `None` while we are out of touch.
     in_touch_since: Option<Time>,
     /// The move of `close` that we press on the log.
@@ -104,6 +114,9 @@ impl Intake {
     }
 
     pub(crate) fn take_heartbeat(&mut self, from: OperatorId, heartbeat: Heartbeat) {
+        if self.outages.recovering.remove(&from) {
+            self.outages.recovered_at = self.outages.now;
+        }
         self.outages.heard.insert(from, (self.outages.now, heartbeat));
     }
 
@@ -164,7 +177,7 @@ impl Intake {
     }
 
     fn has_moves_left(&self, deployment: &Deployment) -> bool {
-        deployment.moves().times(self.seat.shard.window) < MOVES_MAX
+        deployment.moves().times(self.seat.shard) < MOVES_MAX
     }
 
     /// False once the close can move no more, since nothing would come of it.
@@ -196,7 +209,11 @@ impl Intake {
         if denials >= witnesses {
             return false; // There can be no quorum of reports. The outage was ours alone.
         }
-        outages.answered_since.is_none_or(|since| outages.now.since(since) < REPORTS_TIMEOUT)
+        // A peer's first heartbeat after its recovery has no report yet, so it too gets the time to send one.
+        let is_witness_due =
+            !outages.recovering.is_empty() || outages.now.since(outages.recovered_at) < REPORTS_TIMEOUT;
+        let timeout = if is_witness_due { RECOVERY_TIMEOUT } else { REPORTS_TIMEOUT };
+        outages.answered_since.is_none_or(|since| outages.now.since(since) < timeout)
     }
 
     pub(crate) fn tick_outages(&mut self, ledger: &Ledger) {

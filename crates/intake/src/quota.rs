@@ -10,7 +10,10 @@
 
 use crate::Intake;
 use bulkhead_primitives::Party;
-use bulkhead_protocol::{ledger::Ledger, sheet::CheckedSheet};
+use bulkhead_protocol::{
+    ledger::{Deployment, Ledger},
+    sheet::CheckedSheet,
+};
 use std::collections::HashMap;
 
 /// At first, a book may hold all that every operator could have given receipts for.
@@ -59,10 +62,24 @@ impl Usage {
     /// equal parts, and of the rest no party may have more than is left free (the dynamic threshold of Choudhury
     /// and Hahne, 1998). Under pressure the largest senders are refused first.
     pub fn has_share(&self, sheet: &CheckedSheet, memory_bytes: u64, ledger: &Ledger) -> bool {
-        let parties = ledger.deployment(sheet.header.shard.window.deployment).map_or(0, |it| it.parties());
-        let set_aside_bytes = memory_bytes / 4 / parties.max(1) as u64;
-        let free_bytes = (memory_bytes / 4 * 3).saturating_sub(self.total_bytes);
-        self.with(sheet) <= set_aside_bytes.max(free_bytes)
+        let Some(deployment) = ledger.deployment(sheet.header.shard.window.deployment) else { return false };
+        let set_aside_bytes = memory_bytes / 4 / deployment.parties().max(1) as u64;
+        let fits_beside = |taken_bytes| {
+            let free_bytes = (memory_bytes / 4 * 3).saturating_sub(taken_bytes);
+            self.with(sheet) <= set_aside_bytes.max(free_bytes)
+        };
+        // The second sum is never the larger, and takes a look at every party.
+        fits_beside(self.total_bytes) || fits_beside(self.total_within_quotas(deployment))
+    }
+
+    /// A cheating operator can make us hold many quotas of one party. Those must not shut the other parties out.
+    fn total_within_quotas(&self, deployment: &Deployment) -> u64 {
+        let mut total_bytes = 0;
+        for (party, bytes) in &self.bytes {
+            let quota_bytes = deployment.admission(*party).map_or(0, |admission| admission.quota_bytes);
+            total_bytes += quota_bytes.min(*bytes);
+        }
+        total_bytes
     }
 
     /// What its party would have with this sheet.
@@ -80,6 +97,12 @@ impl Intake {
     /// Gives receipts for no more sheets than fit in this much memory, whatever the quotas add up to.
     pub fn limit_memory(&mut self, memory_bytes: u64) {
         self.memory_bytes = memory_bytes;
+    }
+
+    /// All that we hold counts, and not just our own book: else a party that sent each operator other sheets
+    /// would have its share seven times over. A sheet that we hold already takes no more.
+    pub(crate) fn has_memory_for(&self, sheet: &CheckedSheet, ledger: &Ledger) -> bool {
+        self.has(&sheet.id()) || self.store.usage.has_share(sheet, self.memory_bytes, ledger)
     }
 
     /// Whether enough peers are talking for the window to go on, and it does not. An outage is no stall, so it

@@ -74,6 +74,12 @@ fn so_does_a_worker_that_was_only_cut_off() {
         until(cluster, || cluster.world.paths().contains_key("shard-rebuilding")).await;
         cluster.world.mend(&cluster.machine(&control(0)), &cluster.machine(old));
         cluster.world.mend(&cluster.machine(old), &cluster.machine(&control(0)));
+    };
+    // With no delay, the two pieces of news may come together.
+    assert_eq!(move_as_two_fall(false, cut, mend).unwrap(), 1);
+
+    let mend = async |cluster: &Cluster, old: &Member| {
+        mend(cluster, old).await;
         until(cluster, || cluster.world.paths().contains_key("release-shard")).await;
         assert!(cluster.world.paths().contains_key("displaced"));
     };

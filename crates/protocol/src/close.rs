@@ -5,7 +5,7 @@
 //! [`OutageReport`], and a quorum of reports is a [`MoveClose`], an entry of the log. The log takes it if
 //!
 //! - t + 1 of the signers have not sealed, so that no five seals can be had without one of them;
-//! - none of the shard's seals is in the log, and the window's close has moved fewer than [`MOVES_MAX`] times.
+//! - none of the shard's seals is in the log, and the shard has moved the close fewer than [`MOVES_MAX`] times.
 //!
 //! Those who have sealed stay sealed, and sign as witnesses. We ask for a quorum, and not just for the t + 1,
 //! because two cheaters and one honest operator that was down alone would be t + 1.
@@ -17,7 +17,8 @@ use bulkhead_primitives::{Committee, Shard, Signed, Statement, Time, Window};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, time::Duration};
 
-/// How often outages can move the close of one window.
+/// How often one shard's outages can move the close of its window. Shards come back from one outage at different
+/// times, so if they shared this number, the early ones would leave none for the last.
 pub const MOVES_MAX: u8 = 3;
 /// Long enough for every bidder to connect again and resend, and short enough to wait for a result.
 const LEAST_TIME_MAX: Duration = Duration::from_secs(15);
@@ -77,10 +78,11 @@ impl MoveClose {
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Moves(BTreeMap<Window, Moved>);
 
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Moved {
     close: Time,
-    times: u8,
+    /// By the index of the shard that asked.
+    times: BTreeMap<u16, u8>,
 }
 
 impl Moves {
@@ -93,15 +95,16 @@ impl Moves {
         close
     }
 
-    /// How often this window's own close has moved.
-    pub fn times(&self, window: Window) -> u8 {
-        self.0.get(&window).map_or(0, |moved| moved.times)
+    /// How often this shard has moved its window's close.
+    pub fn times(&self, shard: Shard) -> u8 {
+        let Some(moved) = self.0.get(&shard.window) else { return 0 };
+        moved.times.get(&shard.index).copied().unwrap_or(0)
     }
 
-    pub(crate) fn add(&mut self, window: Window, close: Time) {
-        let moved = self.0.entry(window).or_default();
+    pub(crate) fn add(&mut self, shard: Shard, close: Time) {
+        let moved = self.0.entry(shard.window).or_default();
         moved.close = close;
-        moved.times += 1;
+        *moved.times.entry(shard.index).or_default() += 1;
     }
 
     /// Drops the moves of agreed windows with which the schedule has caught up.

@@ -1,7 +1,7 @@
 //! The promises about the close, held against all that honest nodes send.
 //!
 //! 1. No honest operator seals a window sooner than its least time after it opened.
-//! 2. A close moves only on the word of t + 1 honest operators, and at most three times.
+//! 2. A close moves only on the word of t + 1 honest operators, and at most three times for each shard.
 //! 3. No seal is taken back.
 //!
 //! The numbers are stated again here, so that a change to the product's cannot go unnoticed.
@@ -43,8 +43,8 @@ pub struct CloseChecker {
 struct Seen {
     /// When an honest operator first knew each window to be open.
     opened: BTreeMap<Window, Time>,
-    /// The closes to which each window has moved.
-    moves: BTreeMap<Window, BTreeSet<Time>>,
+    /// The closes to which each shard has moved its window.
+    moves: BTreeMap<Shard, BTreeSet<Time>>,
 }
 
 /// The checker's ear on one process.
@@ -85,20 +85,21 @@ impl CloseChecker {
         ensure!(honest > faults, "moved the close of {window} on the word of {honest} honest operators");
 
         let mut seen = self.seen.lock();
-        let moves = seen.moves.entry(window).or_default();
+        let moves = seen.moves.entry(moved.shard).or_default();
         moves.insert(moved.new_close());
         ensure!(moves.len() <= MOVES_MAX, "moved the close of {window} {} times", moves.len());
         Ok(())
     }
 
-    fn check_least_time(&self, window: Window, ledger: &Ledger, now: Time) -> Result<()> {
+    fn check_least_time(&self, shard: Shard, ledger: &Ledger, now: Time) -> Result<()> {
+        let window = shard.window;
         let seen = self.seen.lock();
         let (Some(opened), Some(deployment)) =
             (seen.opened.get(&window), ledger.deployment(window.deployment))
         else {
             return Ok(());
         };
-        let has_moves_left = seen.moves.get(&window).is_none_or(|moves| moves.len() < MOVES_MAX);
+        let has_moves_left = seen.moves.get(&shard).is_none_or(|moves| moves.len() < MOVES_MAX);
         if self.are_clocks_right && has_moves_left {
             let open_for = now.since(*opened);
             let least_time = LEAST_TIME_MAX.min(deployment.schedule.period / 2);
@@ -119,9 +120,9 @@ impl Listener {
             Message::Feed(_, Feed::Start { .. } | Feed::Entry(_)) => {
                 self.checker.note_open_windows(ledger, now)
             }
-            Message::Note(Note::Intake(window, Intake::Sealed(signed))) => {
+            Message::Note(Note::Intake(_, Intake::Sealed(signed))) => {
                 let seal = &signed.statement;
-                self.checker.check_least_time(*window, ledger, now)?;
+                self.checker.check_least_time(seal.shard, ledger, now)?;
                 match self.seals.get(&seal.shard) {
                     Some((earlier, _)) if earlier.life == seal.life => {
                         ensure!(earlier == seal, "sealed {} twice", seal.shard);

@@ -273,7 +273,7 @@ impl Deployment {
         require(self.stand(window) == Stand::Open, "the window is not open")?;
         // Five operators have closed before one seal gets in, so too few are left to take bids.
         require(self.seals(wanted.shard).is_empty(), "the shard has been sealed")?;
-        require(self.moves.times(window) < MOVES_MAX, "the close has moved as often as it may")?;
+        require(self.moves.times(wanted.shard) < MOVES_MAX, "the close has moved as often as it may")?;
         let close = self.close_of(window);
         if !wanted.is_sufficient(close, committee) {
             return Err(Rejection::Unsigned);
@@ -281,8 +281,8 @@ impl Deployment {
         require(wanted.new_close() > close, "a close can only move to a later time")
     }
 
-    pub(super) fn move_close(&mut self, window: Window, close: Time) {
-        self.moves.add(window, close);
+    pub(super) fn move_close(&mut self, shard: Shard, close: Time) {
+        self.moves.add(shard, close);
     }
 
     pub(super) fn allows_seal(

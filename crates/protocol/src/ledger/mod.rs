@@ -295,8 +295,8 @@ impl Ledger {
                 deployment.add_seal(seal.clone(), self.roster.committee().quorum(), epoch);
             }
             Entry::MoveClose(wanted) => {
-                let window = wanted.shard.window;
-                state.deployments[window.deployment as usize].move_close(window, wanted.new_close());
+                let shard = wanted.shard;
+                state.deployments[shard.window.deployment as usize].move_close(shard, wanted.new_close());
             }
             Entry::Evidence(evidence) => drop(state.named.insert(evidence.accused())),
         }
