@@ -10,7 +10,6 @@ use bulkhead_primitives::{AuctionId, Time, Window};
 use bulkhead_protocol::{
     bidder::{Calendar, Interest},
     ledger::OPEN_ROUNDS,
-    page::listing_page_length,
 };
 use std::{
     convert::Infallible,
@@ -83,7 +82,7 @@ impl Seat {
         self.bidder.send_replace(Some(bidder.clone()));
         tokio::select! {
             biased;
-            never = bidder.stay_ready() => Ok(never),
+            never = bidder.client.stay_ready() => Ok(never),
             outcome = bidder.follow_results(open, &focus) => outcome,
         }
     }
@@ -125,25 +124,6 @@ impl Bidder {
     /// As the operators last told it.
     fn calendar(&self) -> Calendar {
         self.client.known_calendar().expect("a bidder is made only once there is a calendar")
-    }
-
-    /// The window to bid in, and when it closes. The clock may move on from the first that is not agreed, but
-    /// only as far as the operators take bids. `None` once a retired rule's last round is over.
-    pub fn current(&self) -> Option<(Window, Time)> {
-        let calendar = self.calendar();
-        let open = calendar.open;
-        let stages = self.stages();
-        if calendar.retired_before(open.round).is_some() {
-            return None;
-        }
-        let mut window = open;
-        while calendar.close_of(window, stages) <= self.host.now()
-            && window.next(stages).round < open.round + OPEN_ROUNDS
-            && calendar.retired_before(window.next(stages).round).is_none()
-        {
-            window = window.next(stages);
-        }
-        Some((window, calendar.close_of(window, stages)))
     }
 
     /// Set once the rule is retired.
@@ -204,35 +184,5 @@ impl Bidder {
             }
         }
         Err(Problem::unreachable())
-    }
-
-    /// Prepares for each window as it opens. Bids can then be signed even while the cluster is out of reach,
-    /// and those that a lost disk held are shown again.
-    async fn stay_ready(&self) -> Infallible {
-        loop {
-            let calendar = self.calendar();
-            let Some((window, close)) = self.current() else { return std::future::pending().await };
-            self.client.take_stock(window).await;
-            self.fetch_ahead(window.round).await;
-            // A close that has passed leads no further until the calendar changes.
-            let alarm = if close > self.host.now() { close } else { Time::NEVER };
-            if self.current().is_some_and(|(current, _)| current == window) {
-                tokio::select! {
-                    biased;
-                    _ = self.client.calendar_after(&calendar) => {}
-                    () = self.host.sleep_until(alarm) => {}
-                }
-            }
-        }
-    }
-
-    /// Fetches the auctions that this party can bid in. A long listing is worth that only to one that is bidding.
-    async fn fetch_ahead(&self, round: u64) {
-        let which = self.client.interest();
-        let is_short = self.client.count_auctions(round).await as usize
-            <= listing_page_length(&self.client.program().form);
-        if is_short || self.client.has_bid_since(round.saturating_sub(1)) {
-            self.client.auctions(round, which).await;
-        }
     }
 }

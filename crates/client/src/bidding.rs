@@ -10,9 +10,13 @@ use bulkhead_host::Rng;
 use bulkhead_primitives::{AuctionId, Epoch, Shard, Window};
 use bulkhead_protocol::sheet::{Bid, Header, MAX_SHEET_BYTES, Sheet, SheetId};
 use bulkhead_sharing::PadKeys;
+use futures::future::join_all;
 use rand::RngExt;
 use serde_json::Value as Json;
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 use tokio::sync::oneshot;
 
 /// More orders than this are signed among the heavy tasks.
@@ -106,12 +110,8 @@ impl Client {
     /// [`Self::submit`] for auctions that have been seen listed waits for no operator.
     pub async fn take_stock(&self, window: Window) {
         self.get_ready(window.round, &[]).await;
-        let mut register = self.0.register.lock().await;
-        for shard in (0..self.program().shards).map(|index| window.shard(index)) {
-            if !register.floors.contains_key(&shard) {
-                self.recover(shard, &mut register).await;
-            }
-        }
+        let shards = (0..self.program().shards).map(|index| self.recover(window.shard(index)));
+        join_all(shards).await;
     }
 
     /// Runs this party's own program on the orders, and seals and signs them in as few sheets as it can.
@@ -126,13 +126,12 @@ impl Client {
         let draft = move || setting.draft_all(orders).map(|drafts| (setting, drafts));
         let (setting, drafts) = if is_light { draft() } else { self.0.host.compute(draft).await }?;
 
+        let unversioned = drafts.iter().filter(|draft| draft.needs_version);
+        let shards: BTreeSet<Shard> =
+            unversioned.map(|draft| setting.shard_of(draft.row.bid.auction)).collect();
+        join_all(shards.into_iter().map(|shard| self.recover(shard))).await;
+
         let mut register = self.0.register.clone().lock_owned().await;
-        for draft in drafts.iter().filter(|draft| draft.needs_version) {
-            let shard = setting.shard_of(draft.row.bid.auction);
-            if !register.floors.contains_key(&shard) {
-                self.recover(shard, &mut register).await;
-            }
-        }
         let sign = move || {
             let signing = setting.sign(drafts, &mut register)?;
             Ok(setting.client.post(window.round, signing, &mut register))
@@ -170,11 +169,25 @@ impl Client {
     /// clock, which puts them above that one; and jump at random, which keeps them off it if the clock was set back.
     ///
     /// A round that opened after this process started has no sheet of an earlier one, so there it need not ask.
-    async fn recover(&self, shard: Shard, register: &mut Register) {
+    async fn recover(&self, shard: Shard) {
+        if self.0.register.lock().await.floors.contains_key(&shard) {
+            return;
+        }
+        // The register is not held meanwhile, or a slow operator would hold up bids that need none of this.
+        let mut fresh = Vec::new();
         if !self.0.subscription.opened_after_start(shard.window.round) {
-            let held = register.in_window(shard.window).map(|(sheet, _)| sheet.id).collect();
-            let fresh = self.sheets_at_operators(shard, held).await;
-            self.post(shard.window.round, Signing { fresh, orders_by_sheet: BTreeMap::new() }, register);
+            let held = self.0.register.lock().await.sheet_ids(shard.window);
+            fresh = self.sheets_at_operators(shard, held).await;
+        }
+
+        let mut register = self.0.register.lock().await;
+        if register.floors.contains_key(&shard) {
+            return;
+        }
+        if !fresh.is_empty() {
+            let held = register.sheet_ids(shard.window);
+            fresh.retain(|sheet| !held.contains(&sheet.id));
+            self.post(shard.window.round, Signing { fresh, orders_by_sheet: BTreeMap::new() }, &mut register);
         }
         let highest =
             register.in_window(shard.window).map(|(it, row)| it.sheet.header.bids[*row].version).max();
@@ -339,6 +352,10 @@ impl Register {
     pub fn forget_before(&mut self, window: Window) {
         self.signed = self.signed.split_off(&(window, 0, 0, 0));
         self.floors = self.floors.split_off(&window.shard(0));
+    }
+
+    fn sheet_ids(&self, window: Window) -> BTreeSet<SheetId> {
+        self.in_window(window).map(|(sheet, _)| sheet.id).collect()
     }
 
     fn in_window(&self, window: Window) -> impl Iterator<Item = &(Arc<Filled>, usize)> {

@@ -24,6 +24,7 @@ mod observer;
 mod opener;
 mod own_sheets;
 mod probe;
+mod ready;
 mod record;
 mod results;
 mod subscription;

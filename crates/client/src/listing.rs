@@ -41,7 +41,7 @@ pub(crate) struct Known {
 
 impl Client {
     /// The auctions that this party can bid in.
-    pub fn interest(&self) -> Interest {
+    pub(crate) fn interest(&self) -> Interest {
         let party = self.party();
         let mut givers = self.program().form.inputs.iter().flat_map(|input| &input.givers);
         let bids_anywhere = givers.any(|giver| [Giver::Role(party.role), Giver::Only(party)].contains(giver));
@@ -49,7 +49,7 @@ impl Client {
     }
 
     /// How many auctions are listed so far, once the round takes bids.
-    pub async fn count_auctions(&self, round: u64) -> u32 {
+    pub(crate) async fn count_auctions(&self, round: u64) -> u32 {
         self.ask_everyone(round, Vec::new(), Wait::ForQuorum).await
     }
 
@@ -60,8 +60,19 @@ impl Client {
             return self.listing(round, &wanted).await.1;
         }
         let listed = self.count_auctions(round).await;
+        self.search(round, &which, listed).await;
+        let mut listing = self.known_auctions(round);
+        if which == Interest::NamingMe {
+            let form = &self.program().form;
+            listing.retain(|_, parameters| form.parties(parameters).any(|party| party == self.party()));
+        }
+        listing
+    }
+
+    /// Fetches those of the first `listed` auctions that are of interest, unless it has done so before.
+    pub(crate) async fn search(&self, round: u64, which: &Interest, listed: u32) {
         let searched =
-            self.0.listings.lock().get(&round).and_then(|known| known.searched.get(&which).copied());
+            self.0.listings.lock().get(&round).and_then(|known| known.searched.get(which).copied());
         let page_length = listing_page_length(&self.program().form);
         let mut from = searched.unwrap_or(0);
         while from < listed {
@@ -75,12 +86,6 @@ impl Client {
                 known.searched.insert(which.clone(), from);
             }
         }
-        let mut listing = self.known_auctions(round);
-        if which == Interest::NamingMe {
-            let form = &self.program().form;
-            listing.retain(|_, parameters| form.parties(parameters).any(|party| party == self.party()));
-        }
-        listing
     }
 
     /// Those of these auctions that are listed now. It asks only for what it does not know, and waits for no auction.
@@ -198,6 +203,9 @@ impl Client {
         let mut is_source_wanted = true;
         loop {
             let agreed = repeated(digests.values().copied(), self.committee().witnesses());
+            if agreed == Some(selection_digest(&[])) {
+                return Vec::new();
+            }
             // Those who gave the right hash are up, and have the page. One of them is honest.
             let mut sources: Vec<OperatorId> = digests.keys().copied().collect();
             sources.retain(|operator| Some(digests[operator]) == agreed && !asked.contains(operator));

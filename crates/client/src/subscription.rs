@@ -147,7 +147,7 @@ impl Client {
     }
 
     /// Whether this party is known to have a sheet in this round or a later one.
-    pub fn has_bid_since(&self, round: u64) -> bool {
+    pub(crate) fn has_bid_since(&self, round: u64) -> bool {
         self.0.subscription.state.lock().last_bid_round >= Some(round)
     }
 }

@@ -3,7 +3,7 @@
 use crate::{
     history::History,
     local::{self, Launcher, Layout, LocalCluster, Size},
-    play::{Happening, Listener, Outcome, Play, Script, play_workload},
+    play::{Happening, Listener, Outcome, Play, Script, clients_max, play_workload},
     progress::Progress,
     record::PublicRecord,
     report::{Report, Usage},
@@ -218,6 +218,7 @@ impl Run {
             engine: self.engine.clone(),
             window: self.window,
             singly: self.singly,
+            clients_max: clients_max(scene.admin.committee().size()),
             patience: self.patience,
             listener,
         };

@@ -31,7 +31,7 @@ pub use link::{Incoming, Limits, Link, LinkKind, Listener, Receiver};
 pub use mesh::{Inbox, Mesh};
 pub use outbox::Sender;
 pub use ration::Ration;
-pub use real::{Duplex, PlainListener, Resolver, Runtime, Threads};
+pub use real::{Duplex, PlainListener, Resolver, Runtime, Threads, open_file_limit};
 pub use task::{Task, Tasks};
 
 use backend::{Backends, Pool, Sleep};

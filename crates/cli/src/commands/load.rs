@@ -2,7 +2,7 @@ use crate::{access, deployment::Compilation, files, values::seconds};
 use anyhow::{Context, Result, anyhow, ensure};
 use bulkhead_client::Admin;
 use bulkhead_harness::{
-    play::{Happening, Play, PlayedRound, play},
+    play::{Happening, Play, PlayedRound, clients_max, play},
     report::{Report, SliceReport},
     run::client_threads,
     slice::{self, Slice},
@@ -98,6 +98,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         host,
         host_of: Box::new(move |party| threads.host(folder.join(party.to_word().to_string()))),
         program: arguments.compilation.describe(&arguments.name, &rule, access::most_workers(&cluster)),
+        clients_max: clients_max(cluster.operators.len()),
         cluster,
         engine: rule.engine,
         window: Some(arguments.window),

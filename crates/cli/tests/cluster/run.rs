@@ -117,3 +117,23 @@ fn the_demo_checks_itself() {
     let _turn = Turn::take();
     assert!(bulkhead("demo --auctions 20 --bids 20", &[]).succeeds().contains("All 20 results are right"));
 }
+
+#[test]
+fn a_market_with_more_parties_than_the_open_files_allow_is_played_in_turns() {
+    let lane = example("lane");
+    let program = central(&lane);
+    let sparse = Tidewater { auctions: 30, bids: 5, carriers: 30, shippers: 20, equivocate: 0.0, ..SMALL };
+    let workload = sparse.generate(&program.interface).unwrap();
+    let (_turn, folder, out) = (Turn::take(), TempDir::new().unwrap(), TempDir::new().unwrap());
+    workload.write(folder.path()).unwrap();
+
+    // The links of 50 parties alone would take 350 files.
+    let mut limited = std::process::Command::new("sh");
+    limited.args(["-c", r#"ulimit -n 256 && exec "$@""#, "sh", env!("CARGO_BIN_EXE_bulkhead"), "run"]);
+    limited.args([&lane, folder.path()]).args(["--singly", "--patience", "120", "--out"]).arg(out.path());
+    limited.succeeds();
+
+    bulkhead("audit {}", &[&out.path()]).succeeds();
+    let results = lines::<Line>(&fs::read_to_string(out.path().join("results.jsonl")).unwrap());
+    assert_eq!(compare(&evaluate(&program, &workload, 0), &results), []);
+}

@@ -2,26 +2,34 @@
 
 use super::{
     Happening, Play, PlayedRound, Round, Script,
-    collate::{Heard, collate, hear},
+    collate::{Heard, Hearing, collate, hear},
+    member::{Member, Visit},
 };
 use crate::report::Figures;
 use anyhow::{Context, Result, bail};
-use bulkhead_client::{Client, Config, Error, Fate, Focus, Order, Ticket};
+use bulkhead_client::{Client, Error, Fate, Focus, Order, Ticket};
+use bulkhead_host::Task;
 use bulkhead_primitives::{AuctionId, DeploymentId, Party, SecretKey, Time, Window};
 use bulkhead_protocol::{bidder::Interest, motion::Schedule};
 use bulkhead_workload::{Listing, Row};
 use futures::{
-    StreamExt, TryStreamExt,
-    future::{Either, join_all, ready, try_join, try_join_all},
+    FutureExt, StreamExt, TryStreamExt,
+    channel::oneshot,
+    future::{Either, join_all, try_join, try_join_all},
     stream,
 };
 use std::{
+    cmp::Reverse,
     collections::{BTreeMap, BTreeSet, VecDeque},
+    convert::Infallible,
     sync::Arc,
     time::Duration,
 };
+use tokio::sync::Semaphore;
 
 const CONNECTING_AT_ONCE: usize = 256;
+/// More visitors at once would only queue for the processor.
+const TURNS_MAX: usize = 256;
 /// At full speed, a party goes on while the sheets of fewer moments than this are unsettled.
 const MOMENTS_IN_FLIGHT: usize = 1_024;
 
@@ -29,14 +37,15 @@ pub(super) struct Crowd {
     play: Arc<Play>,
     script: Arc<dyn Script>,
     deployment: DeploymentId,
-    pub clients: Vec<Client>,
+    /// In bidder order. The first is resident.
+    members: Vec<Arc<Member>>,
 }
 
 /// A round, dealt out to the parties.
 pub(super) struct Dealt {
     auctions: Arc<[Listing]>,
     window_ms: Vec<u64>,
-    /// For each client.
+    /// For each member.
     hands: Vec<Hand>,
 }
 
@@ -70,20 +79,41 @@ impl Crowd {
         deployment: DeploymentId,
         keys: Vec<(Party, SecretKey)>,
     ) -> Result<Self> {
-        let start = |(party, key)| play.host.spawn(start_client(play.clone(), party, key));
-        let clients = stream::iter(keys).map(start).buffered(CONNECTING_AT_ONCE).try_collect().await?;
-        Ok(Self { play, script, deployment, clients })
+        let residents = choose_residents(&play, &script, &keys).await;
+        let turns =
+            Arc::new(Semaphore::new(play.clients_max.saturating_sub(residents.len()).clamp(1, TURNS_MAX)));
+        let join = |(party, key)| {
+            let turns = if residents.contains(&party) { None } else { Some(turns.clone()) };
+            play.host.spawn(Member::join(play.clone(), party, key, turns))
+        };
+        let members = stream::iter(keys).map(join).buffered(CONNECTING_AT_ONCE).try_collect().await?;
+        Ok(Self { play, script, deployment, members })
     }
 
-    /// Has every client fetch what is public about a round, and its pad keys. No bid is touched yet.
+    pub fn first(&self) -> &Client {
+        self.members[0].resident().expect("the first party is always chosen to be resident")
+    }
+
+    fn residents(&self) -> impl Iterator<Item = &Client> {
+        self.members.iter().filter_map(|member| member.resident())
+    }
+
+    /// Has every resident follow the calendar and the listings as an agent does, while the tasks are held.
+    pub fn stay_ready(&self) -> Vec<Task<Infallible>> {
+        let follow = |client: Client| self.play.host.spawn(async move { client.stay_ready().await });
+        self.residents().cloned().map(follow).collect()
+    }
+
+    /// Has every resident fetch what is public about a round, and its pad keys. No bid is touched yet.
     pub async fn prepare(self: &Arc<Self>, round: u64) -> Dealt {
         let (crowd, host) = (self.clone(), &self.play.host);
         let dealt = host.compute(move || crowd.deal(crowd.script.round(round))).await;
-        let get_ready = |(client, hand): (&Client, &Hand)| {
-            let (client, auctions) = (client.clone(), hand.auctions.clone());
-            host.spawn(async move { while !client.get_ready(round, &auctions).await {} })
-        };
-        let tasks: Vec<_> = self.clients.iter().zip(&dealt.hands).map(get_ready).collect();
+        let mut tasks = Vec::new();
+        for (member, hand) in self.members.iter().zip(&dealt.hands) {
+            let Some(client) = member.resident().cloned() else { continue };
+            let auctions = hand.auctions.clone();
+            tasks.push(host.spawn(async move { while !client.get_ready(round, &auctions).await {} }));
+        }
         join_all(tasks).await;
         dealt
     }
@@ -99,18 +129,18 @@ impl Crowd {
             }
         }
         let is_slice = self.script.company().is_some();
-        let hand = |client: &Client| {
-            let mut own = by_party.remove(&client.party()).unwrap_or_default();
+        let hand = |member: &Arc<Member>| {
+            let mut own = by_party.remove(&member.party).unwrap_or_default();
             own.sort_by_key(|row| row.at_ms);
             let auctions: BTreeSet<_> = own.iter().map(|row| row.auction).collect();
-            let mut shards = shards_naming.remove(&client.party().to_word()).unwrap_or_default();
+            let mut shards = shards_naming.remove(&member.party.to_word()).unwrap_or_default();
             shards.extend(auctions.iter().map(|auction| self.play.program.shard_of(*auction)));
             let focus = Focus { shards: is_slice.then(|| shards.into_iter().collect()), ..Focus::OWN };
             let mut rows = vec![Vec::new(); interface.stages.len()];
             own.into_iter().for_each(|row| rows[usize::from(interface.inputs[row.input].stage)].push(row));
             Hand { rows, auctions: auctions.into_iter().collect(), focus }
         };
-        let mut hands: Vec<_> = self.clients.iter().map(hand).collect();
+        let mut hands: Vec<_> = self.members.iter().map(hand).collect();
         // An auction may have no bidder and name nobody. The first party sees to it that each has a result.
         let all = auctions.iter().map(|listing| listing.auction);
         let also = if is_slice { Interest::These(all.collect()) } else { Interest::All };
@@ -145,9 +175,8 @@ impl Crowd {
         let (bidding, heard): (Vec<_>, Vec<Heard>) = stages.into_iter().unzip();
 
         if let Some(Heard { results, .. }) = heard.last() {
-            let marks = self.clients.iter().zip(results);
-            let marks: Vec<_> =
-                marks.map(|(client, it)| client.mark_read(&it.published.head.statement)).collect();
+            let head = &results[0].published.head.statement;
+            let marks: Vec<_> = self.residents().map(|client| client.mark_read(head)).collect();
             try_join_all(marks).await?;
         }
         let (engine, Bidding { saved, figures, .. }) = (play.engine.clone(), Bidding::sum(bidding));
@@ -156,9 +185,41 @@ impl Crowd {
 
     /// How much later than `scheduled` the clients were told that a window closes.
     async fn delay_of(&self, window: Window, scheduled: Time) -> Result<Duration> {
-        let told = try_join_all(self.clients.iter().map(|client| client.moved_close(window))).await?;
+        let asking: Vec<_> = self.residents().map(|client| client.moved_close(window)).collect();
+        let told = try_join_all(asking).await?;
         let latest = told.into_iter().flatten().max();
         Ok(latest.unwrap_or(scheduled).since(scheduled))
+    }
+
+    /// Residents wait for their results from now on. Visitors come for theirs once there are some, since a turn
+    /// that was spent waiting would keep others from bidding.
+    fn hear_all(
+        &self,
+        window: Window,
+        foci: Vec<Focus>,
+    ) -> impl Future<Output = Result<Vec<Hearing>>> + use<> {
+        let (announce, published) = oneshot::channel::<()>();
+        let published = published.shared();
+        let mut announce = Some(announce);
+        let mut tasks = Vec::new();
+        for (member, focus) in self.members.iter().cloned().zip(foci) {
+            let play = self.play.clone();
+            let published = published.clone();
+            // Only the first member has this, and drops it when it has heard.
+            let announce = announce.take();
+            tasks.push(self.play.host.spawn(async move {
+                let _announce = announce;
+                if let Some(client) = member.resident() {
+                    return hear(play, client.clone(), window, focus).await;
+                }
+                published.await.ok();
+                let visit = member.visit().await?;
+                let hearing = hear(play, visit.client.clone(), window, focus).await?;
+                visit.client.mark_read(&hearing.published.head.statement).await?;
+                Ok(hearing)
+            }));
+        }
+        try_join_all(tasks)
     }
 
     fn play_window(
@@ -173,17 +234,15 @@ impl Crowd {
         let out_of_ms = dealt.window_ms[stage];
         async move {
             let (play, host) = (&self.play, &self.play.host);
-            let clients = || self.clients.iter().cloned();
-            let follow = |(client, focus)| host.spawn(hear(play.clone(), client, window, focus));
-            let hearing = try_join_all(clients().zip(foci).map(follow).collect::<Vec<_>>());
+            let hearing = self.hear_all(window, foci);
             let span = schedule.map(|schedule| play.span(schedule, window));
             let pace = span.map_or(Pace::FullSpeed, |(opens, closes)| Pace::Clock {
                 opens,
                 lasts: closes.since(opens),
                 out_of_ms,
             });
-            let send = |(client, rows)| host.spawn(bid(play.clone(), client, window, rows, pace));
-            let bidding = try_join_all(clients().zip(rows).map(send).collect::<Vec<_>>());
+            let send = |(member, rows)| host.spawn(bid(play.clone(), member, window, rows, pace));
+            let bidding = try_join_all(self.members.iter().cloned().zip(rows).map(send).collect::<Vec<_>>());
 
             let outcome = async {
                 if let Some((_, close)) = span {
@@ -205,57 +264,76 @@ impl Crowd {
     }
 }
 
-async fn start_client(play: Arc<Play>, party: Party, key: SecretKey) -> Result<Client> {
-    let listener = play.listener.clone();
-    let config = Config {
-        keep_rounds: 1,
-        engine: Some(play.engine.clone()),
-        observer: Some(Arc::new(move |party, event| listener(Happening::Client { party, event }))),
-        ..Config::new(play.cluster.clone(), play.program.name.clone(), key)
-    };
-    let host = (play.host_of)(party);
-    loop {
-        match Client::start(host.clone(), config.clone()).await {
-            // The party is admitted, so those who deny it are behind.
-            Err(Error::Unknown) => {}
-            outcome => return Ok(outcome?),
+/// Everybody, if there is room. If not, the first party and the busiest of the first round.
+async fn choose_residents(
+    play: &Play,
+    script: &Arc<dyn Script>,
+    keys: &[(Party, SecretKey)],
+) -> BTreeSet<Party> {
+    let mut parties: Vec<Party> = keys.iter().map(|(party, _)| *party).collect();
+    if parties.len() > play.clients_max {
+        play.tell(Happening::Step("too few open files for every party: the less busy will take turns"));
+        let script = script.clone();
+        let mut rows_of = BTreeMap::<Party, usize>::new();
+        for row in play.host.compute(move || script.round(0)).await.rows {
+            *rows_of.entry(row.party).or_default() += 1;
         }
+        parties[1..].sort_by_key(|party| Reverse(rows_of.get(party).copied()));
+        let turns = TURNS_MAX.min(play.clients_max / 2);
+        parties.truncate((play.clients_max - turns).max(1));
     }
+    parties.into_iter().collect()
 }
 
 /// Sends one party's rows of one window, each when it is due.
-async fn bid(play: Arc<Play>, client: Client, window: Window, rows: Vec<Row>, pace: Pace) -> Result<Bidding> {
+async fn bid(
+    play: Arc<Play>,
+    member: Arc<Member>,
+    window: Window,
+    rows: Vec<Row>,
+    pace: Pace,
+) -> Result<Bidding> {
     let (mut bidding, mut under_way) = (Bidding::default(), VecDeque::new());
+    // At full speed a visitor sends all in one visit.
+    let mut _whole_visit = None;
+    if matches!(pace, Pace::FullSpeed) && !rows.is_empty() {
+        _whole_visit = Some(member.visit().await?);
+    }
     let mut rows = rows.into_iter().peekable();
     while let Some(first) = rows.next() {
         let at_ms = first.at_ms;
         let alike = std::iter::from_fn(|| rows.next_if(|row| row.at_ms == at_ms && !play.singly));
         let moment: Vec<_> = [first].into_iter().chain(alike).collect();
         bidding.figures.bids_sent += moment.len() as u64;
-        let submit = |due| submit(play.clone(), client.clone(), window, moment, due);
+        let submit = |due| submit(play.clone(), member.clone(), window, moment, due);
         under_way.push_back(match pace {
-            Pace::FullSpeed => Either::Left(ready(submit(play.host.now()).await)),
+            Pace::FullSpeed => {
+                let submitted = submit(play.host.now()).await?;
+                Either::Left(submitted.settle())
+            }
             // A task of its own, so that no sheet waits for the party's earlier ones to be made.
             Pace::Clock { opens, lasts, out_of_ms } => {
                 let micros = lasts.as_micros() * u128::from(at_ms) / u128::from(out_of_ms.max(1));
                 let due = opens + Duration::from_micros(micros.try_into().unwrap_or(u64::MAX));
                 play.host.sleep_until(due).await;
-                Either::Right(play.host.spawn(submit(due)))
+                let submitting = submit(due);
+                Either::Right(play.host.spawn(async move { submitting.await?.settle().await }))
             }
         });
         let is_full = matches!(pace, Pace::FullSpeed) && under_way.len() >= MOMENTS_IN_FLIGHT;
         if let Some(oldest) = under_way.pop_front_if(|_| is_full) {
-            bidding.settle(oldest.await?).await?;
+            bidding.add(oldest.await?);
         }
     }
     for moment in under_way {
-        bidding.settle(moment.await?).await?;
+        bidding.add(moment.await?);
     }
     Ok(bidding)
 }
 
 /// The rows of one moment, on their way.
 struct Submitted {
+    visit: Arc<Visit>,
     rows: Vec<Row>,
     tickets: Vec<Ticket>,
     due: Time,
@@ -264,11 +342,13 @@ struct Submitted {
 /// Sends the rows that the party may send.
 async fn submit(
     play: Arc<Play>,
-    client: Client,
+    member: Arc<Member>,
     window: Window,
     mut rows: Vec<Row>,
     due: Time,
 ) -> Result<Submitted> {
+    let visit = member.visit().await?;
+    let client = &visit.client;
     let interface = play.interface();
     let order = |row: &Row| Order {
         auction: row.auction,
@@ -293,21 +373,32 @@ async fn submit(
     tickets
         .iter()
         .for_each(|it| play.tell(Happening::Placed { party: client.party(), sheet: it.sheet, due }));
-    Ok(Submitted { rows, tickets, due })
+    Ok(Submitted { visit, rows, tickets, due })
 }
 
-impl Bidding {
-    async fn settle(&mut self, Submitted { rows, tickets, due }: Submitted) -> Result<()> {
-        let mut rows: Vec<_> = rows.into_iter().map(Some).collect();
-        for mut ticket in tickets {
-            let (carried, verdict) = (std::mem::take(&mut ticket.orders), ticket.verdict().await?);
-            self.figures.sheets_sent += 1;
-            self.last_verdict = self.last_verdict.max(Some(verdict.at));
+/// What became of the rows of one moment.
+#[derive(Default)]
+struct Settled {
+    saved: Vec<Row>,
+    sheets: u64,
+    /// For each saved sheet, how long it waited for its receipts, and how many bids it carried.
+    waits: Vec<(Duration, u64)>,
+    last_verdict: Option<Time>,
+}
+
+impl Submitted {
+    async fn settle(self) -> Result<Settled> {
+        let mut settled = Settled::default();
+        let mut rows: Vec<_> = self.rows.into_iter().map(Some).collect();
+        for mut ticket in self.tickets {
+            let carried = std::mem::take(&mut ticket.orders);
+            let verdict = ticket.verdict().await?;
+            settled.sheets += 1;
+            settled.last_verdict = settled.last_verdict.max(Some(verdict.at));
             match verdict.fate {
                 Fate::Saved => {
-                    self.figures.bids_saved += carried.len() as u64;
-                    self.figures.receipt.note(verdict.at.since(due), carried.len() as u64);
-                    self.saved.extend(carried.into_iter().filter_map(|place| rows[place].take()));
+                    settled.waits.push((verdict.at.since(self.due), carried.len() as u64));
+                    settled.saved.extend(carried.into_iter().filter_map(|place| rows[place].take()));
                 }
                 Fate::Refused(_) => {}
                 Fate::Forgotten => {
@@ -315,7 +406,20 @@ impl Bidding {
                 }
             }
         }
-        Ok(())
+        self.visit.wind_up().await?;
+        Ok(settled)
+    }
+}
+
+impl Bidding {
+    fn add(&mut self, moment: Settled) {
+        self.saved.extend(moment.saved);
+        self.figures.sheets_sent += moment.sheets;
+        for (wait, bids) in moment.waits {
+            self.figures.bids_saved += bids;
+            self.figures.receipt.note(wait, bids);
+        }
+        self.last_verdict = self.last_verdict.max(moment.last_verdict);
     }
 
     fn sum(parts: Vec<Self>) -> Self {

@@ -6,14 +6,16 @@
 
 mod collate;
 mod crowd;
+mod member;
 mod organiser;
 mod script;
 
+pub use member::clients_max;
 pub use script::{Company, Round, Script};
 
 use crate::report::Figures;
 use anyhow::{Context, Result};
-use bulkhead_client::{Admin, Client, Event, Published};
+use bulkhead_client::{Admin, Event, Published};
 use bulkhead_engine::Engine;
 use bulkhead_host::Host;
 use bulkhead_language::interface::Interface;
@@ -45,6 +47,8 @@ pub struct Play {
     pub window: Option<Duration>,
     /// Sends each bid as a sheet of its own.
     pub singly: bool,
+    /// How many clients may run at once. If there are more parties, some take turns.
+    pub clients_max: usize,
     /// How long any one step may be overdue before the play is given up.
     pub patience: Duration,
     pub listener: Listener,
@@ -97,11 +101,10 @@ pub struct PlayedRound {
     pub figures: Figures,
 }
 
-/// What is left after a play. The clients stay connected while it is held.
+/// What is left after a play. The crowd stays connected while it is held.
 pub struct Played {
     pub deployment: DeploymentId,
-    /// In bidder order. There is at least one.
-    pub clients: Vec<Client>,
+    crowd: Arc<Crowd>,
     play: Arc<Play>,
 }
 
@@ -119,17 +122,18 @@ pub async fn play(play: Play, script: Arc<dyn Script>, mut keep: impl FnMut(Play
     let crowd = Arc::new(play.step("connecting the bidders", connecting).await?);
     play.step("listing the auctions", play.list(deployment, &script)).await?;
     let mut first = Some(play.step("fetching pad keys", async { Ok(crowd.prepare(0).await) }).await?);
-    let scheduling = play.schedule(deployment, script.company(), &crowd.clients[0]);
+    let scheduling = play.schedule(deployment, script.company(), crowd.first());
     let schedule = play.step("setting the clock", scheduling).await?;
 
     play.tell(Happening::Step("bidding"));
+    let _staying_ready = if schedule.is_some() { crowd.stay_ready() } else { Vec::new() };
     let start = |round| play.host.spawn(crowd.clone().play_round(round, first.take(), schedule));
     let in_flight = if schedule.is_some() { ROUNDS_IN_FLIGHT } else { 1 };
     let mut rounds = stream::iter(0..script.rounds()).map(start).buffered(in_flight);
     while let Some(round) = rounds.next().await {
         keep(round?);
     }
-    Ok(Played { deployment, clients: crowd.clients.clone(), play: play.clone() })
+    Ok(Played { deployment, crowd: crowd.clone(), play: play.clone() })
 }
 
 /// A whole workload, once it has been played.
@@ -165,7 +169,7 @@ impl Played {
     }
 
     pub async fn record(&self) -> Result<crate::record::PublicRecord> {
-        let fetching = crate::record::fetch(&self.play.host, &self.play.admin, &self.clients[0]);
+        let fetching = crate::record::fetch(&self.play.host, &self.play.admin, self.crowd.first());
         self.play.step("fetching the public record", fetching).await
     }
 }

@@ -144,7 +144,8 @@ fn raise_open_file_limit() {
     }
 }
 
-fn open_file_limit() -> usize {
+/// How many files this process may have open. Making a [`Runtime`] raises it as far as is allowed.
+pub fn open_file_limit() -> usize {
     let limit = getrlimit(Resource::Nofile).current;
     limit.and_then(|limit| limit.try_into().ok()).unwrap_or(usize::MAX)
 }

@@ -133,6 +133,7 @@ impl Site {
             engine: engine.clone(),
             window: Some(PERIOD),
             singly: false,
+            clients_max: usize::MAX,
             patience: Duration::from_secs(200),
             listener: Arc::new(move |happening| match happening {
                 Happening::Closes { window, at } if window == Window::first(0) => {

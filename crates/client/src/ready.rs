@@ -1,0 +1,78 @@
+//! Staying ready to bid, round after round. Every bidder that runs for long does it this way.
+
+use crate::Client;
+use bulkhead_primitives::{Time, Window};
+use bulkhead_protocol::{bidder::Calendar, ledger::OPEN_ROUNDS, page::listing_page_length};
+use rand::RngExt;
+use std::{convert::Infallible, time::Duration};
+
+const DELAY_BY_HAND: Duration = Duration::from_secs(1);
+const DELAY_MAX: Duration = Duration::from_secs(30);
+
+impl Client {
+    /// The window to bid in, and when it closes. The clock may move on from the first that is not agreed, but only
+    /// as far as the operators take bids. `None` before there is a calendar, and after a retired rule's last round.
+    pub fn current_window(&self) -> Option<(Window, Time)> {
+        let calendar = self.known_calendar()?;
+        let open = calendar.open;
+        let stages = self.program().form.stages;
+        if calendar.retired_before(open.round).is_some() {
+            return None;
+        }
+        let mut window = open;
+        while calendar.close_of(window, stages) <= self.0.host.now()
+            && window.next(stages).round < open.round + OPEN_ROUNDS
+            && calendar.retired_before(window.next(stages).round).is_none()
+        {
+            window = window.next(stages);
+        }
+        Some((window, calendar.close_of(window, stages)))
+    }
+
+    /// Prepares for each window. Bids can then be signed even while the cluster is out of reach, and those that a
+    /// lost disk held are known again. No bid waits for this: [`Self::submit`] fetches whatever it still lacks.
+    pub async fn stay_ready(&self) -> Infallible {
+        let mut calendar = self.calendar().await;
+        while calendar.retired_before(calendar.open.round).is_none() {
+            let prepared = calendar.open;
+            self.prepare(&calendar).await;
+            while calendar.open == prepared {
+                calendar = self.calendar_after(&calendar).await;
+            }
+            self.0.host.sleep(self.delay(&calendar)).await;
+            calendar = self.known_calendar().unwrap_or(calendar);
+        }
+        std::future::pending().await
+    }
+
+    /// A window has just closed. The operators are computing its results, and all bidders have heard of it at once.
+    fn delay(&self, calendar: &Calendar) -> Duration {
+        let is_by_hand = calendar.schedule.close == Time::NEVER;
+        let longest = if is_by_hand { DELAY_BY_HAND } else { DELAY_MAX.min(calendar.schedule.period / 3) };
+        self.0.host.rng().random_range(longest * 2 / 3..=longest)
+    }
+
+    /// The next round takes bids already, so the bidder is ready for it before this one closes.
+    async fn prepare(&self, calendar: &Calendar) {
+        let open = calendar.open;
+        self.fetch_ahead(open.round).await;
+        self.take_stock(open).await;
+        let next = open.next(self.program().form.stages);
+        if calendar.retired_before(next.round).is_some() {
+            return;
+        }
+        if next.round > open.round {
+            self.fetch_ahead(next.round).await;
+        }
+        self.get_ready(next.round, &[]).await;
+    }
+
+    /// Fetches the auctions that this party can bid in. A long listing is worth that only to one that is bidding.
+    async fn fetch_ahead(&self, round: u64) {
+        let listed = self.count_auctions(round).await;
+        let is_short = listed as usize <= listing_page_length(&self.program().form);
+        if is_short || self.has_bid_since(round.saturating_sub(OPEN_ROUNDS)) {
+            self.search(round, &self.interest(), listed).await;
+        }
+    }
+}
