@@ -3,6 +3,9 @@
 //! The sizes of the results are agreed beforehand. So the bidder cuts the pages itself and asks for them without
 //! waiting for one another, and a cheater cannot make it hold much more than the results really take. Each page
 //! has a proof of its own. A page that is late is asked of another operator too.
+//!
+//! At least t + 1 operators are always kept busy, at the end with copies of the last pages. One of them is honest, so
+//! those that hold their pages back make nobody wait for a timer.
 
 use crate::{Error, Opened, opener::Opener};
 use bulkhead_host::{Rng, Task};
@@ -22,7 +25,7 @@ use tokio::sync::{Semaphore, mpsc};
 const PAGES_IN_FLIGHT: usize = 6;
 const FETCH_PAUSES: RangeInclusive<Duration> = Duration::from_secs(4)..=Duration::from_secs(16);
 /// How long one operator has to send the pages that it may owe, before another is asked as well.
-const HEDGE: Duration = Duration::from_millis(750);
+pub(crate) const HEDGE: Duration = Duration::from_millis(750);
 
 /// For each operator, how many more bytes it may be asked for, over all shards and windows.
 pub(crate) struct Room(Vec<Semaphore>);
@@ -104,29 +107,43 @@ impl Download {
         loads.shuffle(&mut self.random);
 
         // Pages that nobody has been asked for go first, so a slow link carries copies only at the very end.
-        let mut due: Vec<_> = self.pending.iter_mut().filter(|(_, pending)| pending.due <= now).collect();
-        due.sort_by_key(|(_, pending)| pending.attempts.len());
-        for (&number, pending) in due {
+        let mut numbers: Vec<usize> = self.pending.keys().copied().collect();
+        numbers.sort_by_key(|number| self.pending[number].attempts.len());
+        for &number in &numbers {
+            let pending = &self.pending[&number];
+            if pending.due > now {
+                continue;
+            }
             let is_free = |(operator, load): &&mut (OperatorId, usize)| {
                 *load < PAGES_IN_FLIGHT && !pending.attempts.contains_key(operator)
             };
-            let Some((operator, load)) = loads.iter_mut().filter(is_free).min_by_key(|(_, load)| *load)
-            else {
-                continue;
-            };
-            let page = pending.page.clone();
-            let attempt =
-                Attempt { opener: self.opener.clone(), shard: self.shard, operator: *operator, page };
-            let finish = self.finish.clone();
-            let task = self.opener.client.0.host.spawn(async move {
-                finish.send((number, attempt.run().await)).ok();
-            });
-            *load += 1;
-            pending.attempts.insert(*operator, task);
-            let flights = page::piece_count(pending.page.size_bytes).div_ceil(PAGES_IN_FLIGHT as u64);
-            pending.due = now + HEDGE * flights as u32;
+            if let Some((operator, load)) = loads.iter_mut().filter(is_free).min_by_key(|(_, load)| *load) {
+                *load += 1;
+                self.attempt(number, *operator, now);
+            }
+        }
+
+        let busy = loads.iter().filter(|(_, load)| *load > 0).count();
+        let lacking = self.opener.client.committee().witnesses().saturating_sub(busy);
+        for (operator, _) in loads.iter().filter(|(_, load)| *load == 0).take(lacking) {
+            for &number in numbers.iter().take(PAGES_IN_FLIGHT) {
+                self.attempt(number, *operator, now);
+            }
         }
         self.pending.values().map(|pending| pending.due).filter(|due| *due > now).min().unwrap_or(Time::NEVER)
+    }
+
+    fn attempt(&mut self, number: usize, operator: OperatorId, now: Time) {
+        let Some(pending) = self.pending.get_mut(&number) else { return };
+        let attempt =
+            Attempt { opener: self.opener.clone(), shard: self.shard, operator, page: pending.page.clone() };
+        let finish = self.finish.clone();
+        let task = self.opener.client.0.host.spawn(async move {
+            finish.send((number, attempt.run().await)).ok();
+        });
+        pending.attempts.insert(operator, task);
+        let flights = page::piece_count(pending.page.size_bytes).div_ceil(PAGES_IN_FLIGHT as u64);
+        pending.due = now + HEDGE * flights as u32;
     }
 }
 

@@ -4,7 +4,10 @@ use crate::{Client, Ending, Error, Opened, courier::Command, head_votes::HeadVot
 use bulkhead_engine::Seat;
 use bulkhead_host::Task;
 use bulkhead_primitives::{Certificate, Epoch, OperatorId, Outcome, Window};
-use bulkhead_protocol::results::{AuctionResult, Excerpt, Head, SignedHead};
+use bulkhead_protocol::{
+    result_view::ResultView,
+    results::{Excerpt, Head, SignedHead},
+};
 use bulkhead_sharing::{PadKeys, envelope};
 use futures::{
     FutureExt,
@@ -75,7 +78,7 @@ impl Opener {
         if !self.is_certified(&excerpt.attestation.head.statement) {
             return false;
         }
-        excerpt.is_covered(self.client.program().shards)
+        excerpt.is_covered(self.client.program().shards, self.client.party())
     }
 
     pub fn report(&self, operator: OperatorId, excerpt: &Excerpt, valid: bool) {
@@ -89,10 +92,10 @@ impl Opener {
     }
 
     /// The results must have been verified.
-    pub async fn open_all(self: &Arc<Self>, mut results: Vec<AuctionResult>) -> Result<Vec<Opened>, Error> {
+    pub async fn open_all(self: &Arc<Self>, mut results: Vec<ResultView>) -> Result<Vec<Opened>, Error> {
         let needs_keys = results.iter().any(|result| self.own_ciphertext(result).is_some());
         let pad_keys = if needs_keys { self.pad_keys(&results).await } else { None };
-        let job = |results: Vec<AuctionResult>| {
+        let job = |results: Vec<ResultView>| {
             let opener = self.clone();
             let pad_keys = pad_keys.clone();
             move || -> Result<Vec<Opened>, Error> {
@@ -111,7 +114,7 @@ impl Opener {
     }
 
     /// From our disk, from an envelope in these certified results, or else from the operators.
-    async fn pad_keys(&self, results: &[AuctionResult]) -> Option<Arc<PadKeys>> {
+    async fn pad_keys(&self, results: &[ResultView]) -> Option<Arc<PadKeys>> {
         let client = &self.client;
         if let Some(keys) = client.kept_pad_keys(self.epoch) {
             return Some(keys);
@@ -128,16 +131,16 @@ impl Opener {
         self.pad_keys.clone().await
     }
 
-    fn own_ciphertext<'a>(&self, result: &'a AuctionResult) -> Option<&'a Vec<u8>> {
+    fn own_ciphertext<'a>(&self, result: &'a ResultView) -> Option<&'a Vec<u8>> {
         let Outcome::Result { private, .. } = &result.outcome else { return None };
         let (_, ciphertext) = private.iter().find(|(recipient, _)| *recipient == self.client.party())?;
         Some(ciphertext)
     }
 
-    fn open(&self, result: AuctionResult, pad_keys: Option<&PadKeys>) -> Result<Opened, Error> {
+    fn open(&self, result: ResultView, pad_keys: Option<&PadKeys>) -> Result<Opened, Error> {
         let ciphertext = self.own_ciphertext(&result).cloned();
         let is_unreadable = ciphertext.is_some() && pad_keys.is_none();
-        let AuctionResult { auction, parameters, outcome, named, .. } = result;
+        let ResultView { auction, parameters, outcome, named, .. } = result;
         let mut private = None;
         if let Some(mut bytes) = ciphertext
             && let Some(pad_keys) = pad_keys

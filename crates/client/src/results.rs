@@ -7,19 +7,21 @@
 //! which is honest, have each auction in their excerpts, or t + 1 have not. An excerpt costs nothing unless it brings
 //! news.
 //!
-//! Of a large excerpt each operator sends only the table of contents, and the bidder fetches it in pages.
+//! Of a long excerpt most operators send only the table of contents. It comes from the others, or in pages: see
+//! [`Delivery`].
 
 use crate::{
     Client, Error,
     courier::Command,
     diary::{Errand, Note},
-    download::Download,
+    download::{Download, HEDGE},
     opener::Opener,
     switchboard::{Answers, Inquiry},
 };
 use bulkhead_primitives::{AuctionId, Certificate, Digest, Epoch, OperatorId, Party, Shard, Window};
 use bulkhead_protocol::{
     bidder::{Interest, Reply, Request},
+    page::{self, Delivery},
     results::{Cleared, Excerpt, Head, SignedHead},
 };
 use futures::future::try_join_all;
@@ -212,12 +214,25 @@ impl Gathering {
             }
         };
 
+        // Asking for what is on its way would only lengthen the operators' queues.
+        let mut patience = client.0.host.sleep(HEDGE);
+        while self.awaits_a_sender(&contents) {
+            let (operator, reply) = tokio::select! {
+                biased;
+                answer = watch.next() => answer,
+                () = &mut patience => break,
+            };
+            if self.hear(operator, &reply).await? {
+                watch.excuse(operator);
+            }
+        }
+
         let missing = contents.iter().filter(|(auction, _)| !self.opened.contains_key(auction));
         let mut download = Download::new(self.opener.clone(), shard, missing.copied());
         loop {
-            let is_whole = self.opened.len() >= contents.len()
-                && contents.iter().all(|(auction, _)| self.opened.contains_key(auction));
-            if is_whole && let Some(cleared) = self.cleared.take() {
+            if self.has_all(&contents)
+                && let Some(cleared) = self.cleared.take()
+            {
                 // A cheater may have shown us true results that do not concern us.
                 self.opened
                     .retain(|auction, _| contents.binary_search_by_key(auction, |entry| entry.0).is_ok());
@@ -238,6 +253,27 @@ impl Gathering {
                 }
             }
         }
+    }
+
+    fn has_all(&self, contents: &Contents) -> bool {
+        self.opened.len() >= contents.len()
+            && contents.iter().all(|(auction, _)| self.opened.contains_key(auction))
+    }
+
+    /// Whether we lack results that an operator which has yet to answer should send unasked.
+    fn awaits_a_sender(&self, contents: &Contents) -> bool {
+        let client = &self.opener.client;
+        let committee = client.committee();
+        let size_bytes = contents.iter().map(|(_, size_bytes)| size_bytes).sum();
+        if self.has_all(contents)
+            || Delivery::of(size_bytes, client.program().shards) != Delivery::FromSenders
+        {
+            return false;
+        }
+        let is_sender =
+            |operator: &OperatorId| page::is_sender(*operator, client.party(), self.shard, committee);
+        let reachable = client.0.board.reachable();
+        reachable.into_iter().filter(is_sender).any(|sender| !self.answers.contains_key(&sender))
     }
 
     /// Waits for a certified head, and gives the first answer that each operator has sent until then, unchecked.

@@ -4,7 +4,7 @@
 //! holds it against measured runs. As with an [`Estimate`], nothing may depend on it being right.
 
 use crate::{Engine, Error, Estimate};
-use bulkhead_primitives::{Window, codec};
+use bulkhead_primitives::{Outcome, Window};
 use bulkhead_sharing::InTheClear;
 use futures::FutureExt;
 use std::{collections::BTreeSet, time::Duration};
@@ -58,9 +58,10 @@ impl Engine {
         let bytes_a_peer = (estimate.sent_bytes as f64 / peers - estimate.and_gates as f64 / 8.0).max(0.0);
         let sending_s = bytes_a_peer * living_peers / bytes_a_second;
         let arithmetic_s = estimate.opened_bits as f64 * NANOS_AN_OPENED_BIT / 1e9;
-        // A bidder fetches each page of a large result from one operator, so the living share the work.
+        // Each bidder gets its results from t + 1 operators at once.
         let delivered_bytes = self.delivered_bytes(stage, auctions, bids_per_input).unwrap_or(0.0);
-        let delivery_s = delivered_bytes / committee.quorum() as f64 / bytes_a_second;
+        let share = committee.witnesses() as f64 / committee.size() as f64;
+        let delivery_s = delivered_bytes * share / bytes_a_second;
         Forecast {
             hops: OVERHEAD.saturating_add(seconds(hops as f64 * hop_s)),
             computing: seconds(sending_s.max(arithmetic_s)),
@@ -83,10 +84,19 @@ impl Engine {
             let mut joint = InTheClear::new(stage.into());
             let clearing = self.clear(&batch, &mut joint).now_or_never();
             let cleared = clearing.expect("a committee of one never waits")?.swap_remove(0);
-            bytes = codec::encode(&cleared.outcome).len() * bidders.len().max(1);
+            bytes = self.bytes_a_bidder(&cleared.outcome)? * bidders.len().max(1);
             carry = cleared.carry;
         }
         Ok(bytes as f64 * thinning as f64 * auctions as f64)
+    }
+
+    /// A bidder is sent the public outputs, its own private one, and a Merkle path in place of the others'.
+    fn bytes_a_bidder(&self, outcome: &Outcome) -> Result<usize, Error> {
+        let Outcome::Result { public, private } = outcome else { return Ok(0) };
+        let recipients = private.len().max(1);
+        let private_bytes: usize = private.iter().map(|(_, bytes)| bytes.len()).sum();
+        let path_bytes = 32 * recipients.ilog2() as usize;
+        Ok(public.len() - self.openings_bytes(public)? + private_bytes / recipients + path_bytes)
     }
 }
 

@@ -1,4 +1,4 @@
-//! Counts the hops from a close to the agreed set, with the operators far apart and bidders racing the close.
+//! Counts the hops from a close to the agreed set, and from computed to verified results, with the operators far apart and bidders racing the close.
 //!
 //! The simulator's time passes only on wires, on disks and in timers. So these are counts, and the same on every
 //! machine. Run with `--nocapture` to see them.
@@ -13,7 +13,7 @@ use bulkhead_lab::{
 };
 use bulkhead_log::{Message as Log, View, leader};
 use bulkhead_primitives::{Committee, OperatorId, Time, Window};
-use bulkhead_protocol::feed::Feed;
+use bulkhead_protocol::feed::{Feed, Report};
 use bulkhead_simulator::Machine;
 use bulkhead_worker::wire::Note;
 use bulkhead_workload::Arbitrary;
@@ -52,6 +52,8 @@ struct Observations {
     agreed: BTreeMap<OperatorId, (Time, View)>,
     /// When a worker asked a peer for sheets of the window.
     fetches: Vec<Time>,
+    /// When each operator's worker had computed each of the window's shards.
+    computed: BTreeMap<(OperatorId, u16), Time>,
 }
 
 struct Observer(Arc<Mutex<Observations>>);
@@ -71,6 +73,9 @@ impl Meddler for Observer {
                 if window.round == ROUND && !seen.faulty.contains(&insider.me) =>
             {
                 seen.fetches.push(insider.host.now());
+            }
+            Message::Report(Report::Computed(cleared)) if cleared.shard.window.round == ROUND => {
+                seen.computed.entry((insider.me, cleared.shard.index)).or_insert(insider.host.now());
             }
             _ => {}
         }
@@ -256,4 +261,69 @@ fn timeouts_follow_a_slow_network() {
     let far = count("1 s a hop", Duration::from_secs(1), 1, Trouble::None);
     assert!(far.hops < FIVE_HOPS);
     assert!(far.views <= near.views + 7);
+}
+
+/// From when the last sound worker has computed until the last bidder has verified and decrypted.
+fn hops_to_verify(shards: u16, prepare: impl FnOnce(&mut Scenario), strike: impl FnOnce(&Cluster)) -> f64 {
+    let workload = Arbitrary { rounds: ROUND + 1, auctions: 4, members: 8, ..Arbitrary::default() };
+    let mut scenario = Scenario::calm().deploying(LANE, |interface| workload.generate(interface)).unwrap();
+    let exchange = Arc::get_mut(&mut scenario.exchanges[0]).unwrap();
+    exchange.program.shards = shards;
+    exchange.period = Duration::from_secs(10);
+    let bidders = exchange.keys.len();
+    let seen = Arc::new(Mutex::new(Observations::default()));
+    let shared = seen.clone();
+    scenario.meddlers.push(Box::new(move || Box::new(Observer(shared.clone()))));
+    prepare(&mut scenario);
+
+    let mut verified = Time::NEVER;
+    let script = async |cluster: &Cluster| {
+        let all_have_read = async |round| {
+            let readers =
+                || cluster.history.facts().results.keys().filter(|(it, _)| it.round == round).count();
+            while readers() < bidders {
+                cluster.world.sleep(Duration::from_millis(1)).await;
+            }
+        };
+        set_distances(cluster, HOP, Vec::new());
+        all_have_read(ROUND - 1).await;
+        strike(cluster);
+        all_have_read(ROUND).await;
+        verified = cluster.world.now();
+        for node in cluster.nodes().map(Member::Node) {
+            if !cluster.machine(&node).is_up() {
+                cluster.boot(&node);
+            }
+        }
+    };
+    stage(0, scenario, script).unwrap();
+
+    let seen = seen.lock();
+    let sound = seen.computed.iter().filter(|((operator, _), _)| !TWO_FAULTY.contains(operator));
+    let computed = sound.map(|(_, moment)| *moment).max().unwrap();
+    let hops = verified.since(computed).div_duration_f64(HOP);
+    println!("{hops:.2} hops to verify");
+    hops
+}
+
+const TWO_FAULTY: [OperatorId; 2] = [OperatorId(1), OperatorId(3)];
+const ONE_HOP: f64 = 1.5;
+
+#[test]
+fn a_bidder_has_verified_one_hop_after_the_workers_have_computed() {
+    assert!(hops_to_verify(1, |_| (), |_| ()) < ONE_HOP);
+    assert!(hops_to_verify(3, |_| (), |_| ()) < ONE_HOP);
+}
+
+#[test]
+fn two_faulty_operators_add_no_hop_on_the_way_to_the_bidder() {
+    let kill = |cluster: &Cluster| machines(cluster, &TWO_FAULTY).iter().for_each(Machine::crash);
+    assert!(hops_to_verify(3, |_| (), kill) < ONE_HOP);
+    let slow = |cluster: &Cluster| set_distances(cluster, HOP, TWO_FAULTY.to_vec());
+    assert!(hops_to_verify(1, |_| (), slow) < ONE_HOP);
+    for cheat in [Cheat::TwoFaced, Cheat::Omit] {
+        let corrupt =
+            |scenario: &mut Scenario| scenario.cheats = TWO_FAULTY.map(|it| (it, vec![cheat])).into();
+        assert!(hops_to_verify(1, corrupt, |_| ()) < ONE_HOP);
+    }
 }

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Outcome {
     Result {
+        #[serde(with = "serde_bytes")]
         public: Vec<u8>,
         /// In bidder order: all that each recipient alone learns, XORed with its pad for this auction.
         private: Vec<(Party, Vec<u8>)>,

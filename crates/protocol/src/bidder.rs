@@ -22,8 +22,6 @@ use std::{ops::Range, time::Duration};
 
 /// The largest request that a gateway takes.
 pub const MAX_REQUEST_BYTES: usize = 4 << 20;
-/// Below this, sending an excerpt costs less than the round trip of being asked for it.
-pub const LARGE_EXCERPT_BYTES: usize = 64 << 10;
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
@@ -141,9 +139,9 @@ pub enum Reply {
     },
     Results(Box<Excerpt>),
     Record(Piece),
-    /// In place of results that others are sending, or that weigh over [`LARGE_EXCERPT_BYTES`] and are better
-    /// fetched from one operator than from seven: which of the shard's auctions they are for, rising,
-    /// each with the [size](crate::results::AuctionResult::size_bytes) of its result.
+    /// In place of results that others are sending, or that are too large to be
+    /// [sent unasked](crate::page::Delivery): which of the shard's auctions they are for, rising,
+    /// each with the [size](crate::result_view::ResultView::size_bytes) of its result.
     Contents {
         attestation: Box<Attestation>,
         auctions: Vec<(AuctionId, u64)>,

@@ -26,6 +26,7 @@ pub mod operator;
 pub mod page;
 pub mod receipt;
 pub mod record;
+pub mod result_view;
 pub mod results;
 pub mod seal;
 pub mod sheet;

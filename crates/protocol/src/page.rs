@@ -8,7 +8,7 @@ use crate::{
     form::Form,
     sheet::{Sheet, SheetId},
 };
-use bulkhead_primitives::{AuctionId, Shard};
+use bulkhead_primitives::{AuctionId, Committee, OperatorId, Party, Shard};
 use serde::{Deserialize, Serialize};
 
 /// What a page may hold, without the proof that comes with it.
@@ -17,6 +17,42 @@ pub const PAGE_BYTES: u64 = 1 << 20;
 const PAGE_RESULTS_MAX: usize = 1024;
 /// No honest piece is larger: a page, its proof, and the certified head.
 pub const PIECE_BYTES_MAX: usize = 2 * PAGE_BYTES as usize + (64 << 10);
+
+/// Every operator sends an excerpt of this size.
+const SMALL_EXCERPT_BYTES: u64 = 4 << 10;
+/// What one operator sends a bidder unasked, over all shards of a window. A gateway's queue holds two such.
+const UNASKED_BYTES: u64 = 3 << 20;
+/// However many shards there are, sending so much costs less than the round trip of being asked for it.
+const UNASKED_SHARD_BYTES_MIN: u64 = 256 << 10;
+
+/// How an excerpt gets to its bidder. The operators that do not send it send its table of contents.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Delivery {
+    FromAll,
+    /// From the bidder's t + 1 [senders](is_sender). One of them is honest, so the others can delay nothing.
+    FromSenders,
+    /// The bidder asks for it in pages.
+    InPages,
+}
+
+impl Delivery {
+    /// For results of this total [size](crate::result_view::ResultView::size_bytes), in a deployment of so many shards.
+    pub fn of(size_bytes: u64, shards: u16) -> Self {
+        if size_bytes <= SMALL_EXCERPT_BYTES {
+            Self::FromAll
+        } else if size_bytes <= UNASKED_SHARD_BYTES_MIN.max(UNASKED_BYTES / u64::from(shards)) {
+            Self::FromSenders
+        } else {
+            Self::InPages
+        }
+    }
+}
+
+/// Each party has t + 1 senders for each shard, and every operator is a sender about equally often.
+pub fn is_sender(operator: OperatorId, party: Party, shard: Shard, committee: Committee) -> bool {
+    let turn = operator.index() + party.number as usize + usize::from(shard.index);
+    turn % committee.size() < committee.witnesses()
+}
 
 /// One piece of the encoded [`Excerpt`](crate::results::Excerpt) that has exactly these auctions.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,7 +64,7 @@ pub struct PieceName {
     pub number: u64,
 }
 
-/// Whether so many results, with this total [size](crate::results::AuctionResult::size_bytes), make one page.
+/// Whether so many results, with this total [size](crate::result_view::ResultView::size_bytes), make one page.
 pub fn is_one_page(results: usize, size_bytes: u64) -> bool {
     results <= 1 || (results <= PAGE_RESULTS_MAX && size_bytes <= PAGE_BYTES)
 }

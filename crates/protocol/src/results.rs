@@ -4,6 +4,7 @@
 //! shard and the head before it, and five signatures certify it. A bidder gathers those itself, or is shown them
 //! together. It checks one head and a Merkle path to its own auctions, and never needs anybody else's.
 
+use crate::result_view::ResultView;
 use bulkhead_primitives::{
     AuctionId, Certificate, Digest, OperatorId, Outcome, Party, Roster, Shard, Signature, Signed, Statement,
     Window, merkle,
@@ -16,38 +17,13 @@ pub struct AuctionResult {
     pub auction: AuctionId,
     pub parameters: Vec<u64>,
     pub outcome: Outcome,
+    /// So many of the outcome's first public bytes are the openings of commitments, which bidders are not sent.
+    pub openings_bytes: u64,
     /// The bidders who provably cheated in this auction, in bidder order.
     pub named: Vec<Party>,
     /// This epoch's pad keys for recipients that may never have fetched them, each encrypted to its owner. Such a
     /// recipient has one in at least one of its results in the shard.
     pub envelopes: Vec<(Party, Bytes)>,
-}
-
-impl AuctionResult {
-    pub fn digest(&self) -> Digest {
-        Digest::of("auction result", self)
-    }
-
-    /// At least what the whole of it takes on the wire.
-    pub fn size_bytes(&self) -> u64 {
-        // A number, a length or a party takes at most ten bytes.
-        let mut numbers = 7 + self.parameters.len() + self.named.len() + 2 * self.envelopes.len();
-        if let Outcome::Result { private, .. } = &self.outcome {
-            numbers += 2 * private.len();
-        }
-        let envelope_bytes: usize = self.envelopes.iter().map(|(_, envelope)| envelope.len()).sum();
-        (10 * numbers + self.weight_bytes() + envelope_bytes) as u64
-    }
-
-    /// Roughly what its outputs take on the wire.
-    pub fn weight_bytes(&self) -> usize {
-        match &self.outcome {
-            Outcome::Result { public, private } => {
-                public.len() + private.iter().map(|(_, bytes)| 3 + bytes.len()).sum::<usize>()
-            }
-            Outcome::Abort { .. } => 0,
-        }
-    }
 }
 
 /// The tree over one shard's results, which are in order of auction.
@@ -160,20 +136,24 @@ impl Publication {
     }
 }
 
-/// Some of one shard's results.
+/// Some of one shard's results, as one party is shown them.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Excerpt {
     pub attestation: Attestation,
     /// In order of auction.
-    pub results: Vec<AuctionResult>,
+    pub results: Vec<ResultView>,
     pub proof: merkle::Proof,
 }
 
 impl Excerpt {
-    /// Whether the head covers these results, in a deployment of so many shards.
+    /// Whether the head covers these results, with all that they hold for the party, in a deployment of so many shards.
     #[must_use]
-    pub fn is_covered(&self, shards: u16) -> bool {
-        let leaves = self.results.iter().map(|result| (result.auction / u32::from(shards), result.digest()));
+    pub fn is_covered(&self, shards: u16, party: Party) -> bool {
+        let mut leaves = Vec::with_capacity(self.results.len());
+        for result in &self.results {
+            let Some(digest) = result.digest(party) else { return false };
+            leaves.push((result.auction / u32::from(shards), digest));
+        }
         let Attestation { head, cleared, proof } = &self.attestation;
         head.statement.covers(cleared, proof)
             && (self.results.is_empty() || self.proof.root(leaves) == Some(cleared.results))

@@ -1,9 +1,9 @@
 //! Each operator sends its results under its own signature, and the bidder gathers five.
 
-use crate::{A_WHILE, exchange::*, set_reserves, test, won};
+use crate::{A_WHILE, exchange::*, set_reserves, test, tree_of, won};
 use bulkhead_client::{Client, Fate, Focus, Published};
 use bulkhead_primitives::{OperatorId, Outcome, Signed, Time, merkle};
-use bulkhead_protocol::{admin::Phase, bidder::Reply, results::results_tree};
+use bulkhead_protocol::{admin::Phase, bidder::Reply};
 use bulkhead_simulator::Weather;
 use parking_lot::Mutex;
 use std::{
@@ -134,7 +134,7 @@ fn two_operators_that_sign_another_head_first_are_neither_believed_nor_a_fork() 
                 return signatures(&reply).is_none().then_some(reply);
             };
             excerpt.results[0].outcome = Outcome::Abort { guilty: SHIPPER };
-            let tree = results_tree(&excerpt.results);
+            let tree = tree_of(excerpt);
             excerpt.proof = tree.prove([0]);
             let attestation = &mut excerpt.attestation;
             attestation.cleared.results = tree.root();
@@ -142,7 +142,7 @@ fn two_operators_that_sign_another_head_first_are_neither_believed_nor_a_fork() 
             head.shards = merkle::Tree::new(vec![attestation.cleared.leaf()]).root();
             attestation.head =
                 Signed::new(head, known_roster.get()?, operator, &operator_key(operator)).into();
-            assert!(excerpt.is_covered(1));
+            assert!(excerpt.is_covered(1, CARRIER));
             *counted.lock() += 1;
             Some(reply)
         });

@@ -15,7 +15,7 @@ use bulkhead_protocol::{
     incarnation::{Incarnation, Scope},
     motion::Change,
     receipt::Basis,
-    results::results_tree,
+    results::Excerpt,
     sheet::Refusal,
 };
 use bulkhead_simulator::Simulation;
@@ -53,6 +53,11 @@ async fn set_reserves(exchange: &Exchange, reserve: u32) {
     for auction in 0..AUCTIONS as u32 {
         assert_eq!(send(&shipper, terms(auction, reserve)).await, Fate::Saved);
     }
+}
+
+/// The tree of a shard that has only the results in the carrier's excerpt.
+fn tree_of(excerpt: &Excerpt) -> merkle::Tree {
+    merkle::Tree::new(excerpt.results.iter().map(|result| result.digest(CARRIER).unwrap()).collect())
 }
 
 fn deaf_to_receipts() -> Lie {
@@ -240,10 +245,10 @@ fn results_that_fit_a_head_which_five_did_not_sign_are_not_believed() {
                 return (*counted.lock() >= 2).then_some(reply);
             }
             excerpt.results[0].outcome = Outcome::Abort { guilty: SHIPPER };
-            let (tree, publication) = (results_tree(&excerpt.results), &mut excerpt.attestation);
+            let (tree, publication) = (tree_of(excerpt), &mut excerpt.attestation);
             (publication.cleared.results, excerpt.proof) = (tree.root(), tree.prove([0]));
             publication.head.statement.shards = merkle::Tree::new(vec![publication.cleared.leaf()]).root();
-            assert!(excerpt.is_covered(1));
+            assert!(excerpt.is_covered(1, CARRIER));
             *counted.lock() += 1;
             Some(reply)
         });

@@ -1,13 +1,20 @@
 //! However much a bidder is owed, it comes in frames of a bounded size.
 
 use crate::{exchange::*, test_with};
-use bulkhead_client::{Client, Fate, Order};
-use bulkhead_primitives::codec;
-use bulkhead_protocol::bidder::{Interest, Reply};
+use bulkhead_client::{Client, Fate, Focus, Order};
+use bulkhead_primitives::{Committee, OperatorId, codec};
+use bulkhead_protocol::{
+    bidder::{Interest, Reply},
+    page,
+};
+use bulkhead_simulator::Weather;
 use serde_json::{Value as Json, json};
-use std::sync::{
-    Arc,
-    atomic::{AtomicUsize, Ordering::Relaxed},
+use std::{
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
 };
 
 /// A stand-in for the client's own limit, which it would take minutes to exceed here.
@@ -89,6 +96,71 @@ fn one_huge_auction_comes_in_pieces_though_two_operators_spoil_theirs() {
         pin_up(&shipper, 1, 200).await;
         assert_eq!(notices(&exchange, &shipper).await, [0, 456, 0, 0, 0, 0, 0, 0]);
         assert!(spoilt.load(Relaxed) >= 8);
+    });
+}
+
+/// The time from the first answer to the last result, and how many pages came. Two of the shipper's three senders sign
+/// and answer first, but send no results.
+async fn delivery_despite_two_liars(exchange: &Exchange) -> (Duration, usize) {
+    let is_sender =
+        |operator: &OperatorId| page::is_sender(*operator, SHIPPER, WINDOW.shard(0), Committee::Seven);
+    let liars: Vec<_> = Committee::Seven.operators().filter(is_sender).take(2).collect();
+    for operator in Committee::Seven.operators().filter(|operator| !liars.contains(operator)) {
+        let weather = Weather { delay: Duration::from_millis(5)..Duration::from_millis(6), ..Weather::CALM };
+        (1..3).for_each(|number| exchange.node(operator.0, number).set_weather(Some(weather.clone())));
+    }
+    let world = exchange.world.clone();
+    let seen = Arc::new((OnceLock::new(), AtomicUsize::new(0)));
+    let noted = seen.clone();
+    let lie: Lie = Arc::new(move |operator, reply| {
+        let (first_answer, pages) = &*noted;
+        if matches!(reply, Reply::Results(_) | Reply::Contents { .. }) {
+            first_answer.get_or_init(|| world.now());
+        }
+        match reply {
+            Reply::Results(excerpt) if liars.contains(&operator) => {
+                let auctions = excerpt.results.iter().map(|it| (it.auction, it.size_bytes())).collect();
+                Some(Reply::Contents { attestation: Box::new(excerpt.attestation), auctions })
+            }
+            Reply::Page { .. } if liars.contains(&operator) => None,
+            Reply::Page { .. } => {
+                pages.fetch_add(1, Relaxed);
+                Some(reply)
+            }
+            reply => Some(reply),
+        }
+    });
+    let shipper = exchange.client_hearing(SHIPPER, lie).await;
+    let reading = async {
+        shipper.results(WINDOW, &Focus::OWN).await.unwrap();
+        exchange.world.now()
+    };
+    let closing = async {
+        exchange.world.sleep(Duration::from_secs(20)).await;
+        exchange.admin.close(WINDOW).await;
+    };
+    let (read_at, ()) = futures::join!(reading, closing);
+    (read_at.since(*seen.0.get().unwrap()), seen.1.load(Relaxed))
+}
+
+#[test]
+fn two_liars_cost_an_excerpt_of_two_megabytes_no_round_trip() {
+    test_with(notice_board(), |exchange| async move {
+        pin_up(&exchange.client(CARRIER).await, 1, 256).await;
+        let (waited, pages) = delivery_despite_two_liars(&exchange).await;
+        assert!(waited < Duration::from_millis(100) && pages == 0, "{waited:?}, {pages} pages");
+    });
+}
+
+#[test]
+fn two_liars_make_nobody_wait_for_a_timer_for_its_pages() {
+    test_with(notice_board(), |exchange| async move {
+        let rival = exchange.client(CARRIER).await;
+        for auction in 0..7 {
+            pin_up(&rival, auction, 65).await;
+        }
+        let (waited, pages) = delivery_despite_two_liars(&exchange).await;
+        assert!(waited < Duration::from_millis(100) && pages >= 7, "{waited:?}, {pages} pages");
     });
 }
 

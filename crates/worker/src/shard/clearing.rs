@@ -310,10 +310,15 @@ async fn run_stream(
         part.bids += batch.inputs.iter().map(|bids| bids.senders.len() as u64).sum::<u64>();
         for (auction, cleared) in batch.auctions.into_iter().zip(outcomes) {
             let named = named(&engine, auction.equivocators, &cleared.outcome);
+            let openings_bytes = match &cleared.outcome {
+                Outcome::Result { public, .. } => engine.openings_bytes(public)?,
+                Outcome::Abort { .. } => 0,
+            };
             let result = AuctionResult {
                 auction: auction.number,
                 parameters: auction.parameters,
                 outcome: cleared.outcome,
+                openings_bytes: openings_bytes as u64,
                 named,
                 envelopes: Vec::new(),
             };

@@ -5,19 +5,20 @@ use crate::gateway::Account;
 use bulkhead_intake::AgreedSet;
 use bulkhead_primitives::{AuctionId, Committee, Digest, OperatorId, Outcome, Party, codec, merkle};
 use bulkhead_protocol::{
-    bidder::{Interest, LARGE_EXCERPT_BYTES, Reply},
+    bidder::{Interest, Reply},
     form::Form,
-    page::{self, PAGE_BYTES, PieceName},
+    page::{self, Delivery, PieceName},
     record::{Carry, Record},
+    result_view::ViewCache,
     results::{Attestation, AuctionResult, Excerpt, Publication},
     sheet::Sheet,
 };
 use bytes::Bytes;
 use parking_lot::Mutex;
-use std::{collections::BTreeMap, sync::Arc};
-
-/// Every operator sends an excerpt of this size.
-const SMALL_EXCERPT_BYTES: usize = 1 << 10;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 /// All that it takes to answer a watcher, except for signatures.
 pub struct Edition {
@@ -25,27 +26,65 @@ pub struct Edition {
     audience: Audience,
     me: OperatorId,
     committee: Committee,
+    shards: u16,
+    /// The parties that we have sent a long excerpt as one of their senders.
+    served: Mutex<BTreeSet<Party>>,
 }
 
 impl Edition {
     pub fn new(post: &Post, results: Arc<Results>, bidders: Audience) -> Self {
-        let audience = bidders.with(&results, &post.program.form);
-        Self { results, audience, me: post.worker.me, committee: post.worker.roster.committee() }
+        Self {
+            audience: bidders.with(&results, &post.program.form),
+            results,
+            me: post.worker.me,
+            committee: post.worker.roster.committee(),
+            shards: post.program.shards,
+            served: Mutex::default(),
+        }
     }
 
-    /// A bidder needs one copy of its excerpt, and has to decode all that it gets. So only t + 1 operators send
-    /// a long one unasked, which is enough for one of them to be honest. The rest just say what is in it.
+    /// Sends a party its excerpt, or the table of contents. See [`Delivery`].
     pub fn tell(&self, attestation: &Attestation, account: &Account, also: &Interest) {
-        let turn = (self.me.index() + account.party.number as usize) % self.committee.size();
-        let limit_bytes =
-            if turn < self.committee.witnesses() { LARGE_EXCERPT_BYTES } else { SMALL_EXCERPT_BYTES };
-        account.tell(&self.results.answer(attestation, &self.audience, account.party, also, limit_bytes));
+        let party = account.party;
+        let places = self.places(party, also);
+        let contents = self.results.contents(party, &places);
+        let size_bytes = contents.iter().map(|(_, size_bytes)| size_bytes).sum();
+        let sends_excerpt = match Delivery::of(size_bytes, self.shards) {
+            Delivery::FromAll => true,
+            // Only once. A bidder also asks again while its excerpt is still in our queue, and a second copy would
+            // hold up everybody else's. If the first was lost, it asks for pages.
+            Delivery::FromSenders => {
+                page::is_sender(self.me, party, attestation.cleared.shard, self.committee)
+                    && self.served.lock().insert(party)
+            }
+            Delivery::InPages => false,
+        };
+        if sends_excerpt {
+            account.tell(&Reply::Results(Box::new(self.results.excerpt(attestation, party, &places))));
+        } else {
+            account.tell(&Reply::Contents { attestation: Box::new(attestation.clone()), auctions: contents });
+        }
     }
 
     pub fn send_piece(&self, attestation: &Attestation, account: &Account, name: PieceName) {
-        if let Some(bytes) = self.results.piece(attestation, &name) {
+        if let Some(bytes) = self.results.piece(attestation, account.party, &name) {
             account.tell(&Reply::Page { name, bytes });
         }
+    }
+
+    /// The results that concern a party or that it has asked for, rising.
+    fn places(&self, party: Party, also: &Interest) -> Vec<u32> {
+        let mut places = self.audience.0.get(&party).cloned().unwrap_or_default();
+        match also {
+            Interest::All => (0..self.results.auctions.len()).for_each(|place| places.insert(place)),
+            Interest::NamingMe => {}
+            Interest::These(these) => {
+                for place in these.iter().filter_map(|auction| self.results.place_of(*auction)) {
+                    places.insert(place as usize);
+                }
+            }
+        }
+        places.rising().collect()
     }
 }
 
@@ -53,10 +92,9 @@ pub struct Results {
     pub auctions: Vec<AuctionResult>,
     pub carry: Carry,
     tree: merkle::Tree,
-    /// Of each auction. They are summed for every bidder, so they are worked out once.
-    weights: Vec<usize>,
-    sizes: Vec<u64>,
-    /// By place, the pages of several pieces, each of which is encoded only once.
+    /// By place.
+    view_caches: Vec<ViewCache>,
+    /// By place, the pages of several pieces, each of which is the same for all parties and is encoded only once.
     long_pages: Mutex<BTreeMap<u32, Bytes>>,
 }
 
@@ -121,66 +159,32 @@ impl Results {
 
     /// For results whose digests have been taken already.
     pub fn with_leaves(auctions: Vec<AuctionResult>, leaves: Vec<Digest>, carry: Carry) -> Self {
-        let weights = auctions.iter().map(AuctionResult::weight_bytes).collect();
-        let sizes = auctions.iter().map(AuctionResult::size_bytes).collect();
-        Self {
-            auctions,
-            carry,
-            tree: merkle::Tree::new(leaves),
-            weights,
-            sizes,
-            long_pages: Mutex::default(),
-        }
+        let view_caches = auctions.iter().map(|_| ViewCache::default()).collect();
+        Self { auctions, carry, tree: merkle::Tree::new(leaves), view_caches, long_pages: Mutex::default() }
     }
 
     pub fn root(&self) -> Digest {
         self.tree.root()
     }
 
-    /// A party's excerpt, or its table of contents if it weighs more than the limit or is larger than a page.
-    fn answer(
-        &self,
-        attestation: &Attestation,
-        audience: &Audience,
-        party: Party,
-        also: &Interest,
-        limit_bytes: usize,
-    ) -> Reply {
-        let mut places = audience.0.get(&party).cloned().unwrap_or_default();
-        match also {
-            Interest::All => (0..self.auctions.len()).for_each(|place| places.insert(place)),
-            Interest::NamingMe => {}
-            Interest::These(these) => {
-                for place in these.iter().filter_map(|auction| self.place_of(*auction)) {
-                    places.insert(place as usize);
-                }
-            }
-        }
-        let places: Vec<u32> = places.rising().collect();
-        let weight_bytes: usize = places.iter().map(|place| self.weights[*place as usize]).sum();
-        if weight_bytes <= limit_bytes && self.size_bytes(&places) <= PAGE_BYTES {
-            return Reply::Results(Box::new(self.excerpt(attestation, &places)));
-        }
-        let entry = |place: &u32| (self.auctions[*place as usize].auction, self.sizes[*place as usize]);
-        Reply::Contents {
-            attestation: Box::new(attestation.clone()),
-            auctions: places.iter().map(entry).collect(),
-        }
+    fn contents(&self, party: Party, places: &[u32]) -> Vec<(AuctionId, u64)> {
+        let results = places.iter().map(|place| &self.auctions[*place as usize]);
+        results.map(|result| (result.auction, result.view_size_bytes(party))).collect()
     }
 
     /// `None` if the auctions are not one page of this shard, or if the page has no such piece.
-    fn piece(&self, attestation: &Attestation, name: &PieceName) -> Option<Bytes> {
+    fn piece(&self, attestation: &Attestation, party: Party, name: &PieceName) -> Option<Bytes> {
         if !name.auctions.is_sorted_by(|earlier, later| earlier < later) {
             return None;
         }
         let places: Option<Vec<u32>> = name.auctions.iter().map(|auction| self.place_of(*auction)).collect();
         let places = places?;
-        let size_bytes = self.size_bytes(&places);
+        let size_bytes = self.contents(party, &places).iter().map(|(_, size_bytes)| size_bytes).sum();
         let pieces = page::piece_count(size_bytes);
         if !page::is_one_page(places.len(), size_bytes) || name.number >= pieces {
             return None;
         }
-        let encode = || codec::encode(&self.excerpt(attestation, &places));
+        let encode = || codec::encode(&self.excerpt(attestation, party, &places));
         if pieces == 1 {
             return Some(encode());
         }
@@ -194,14 +198,12 @@ impl Results {
         Some(place as u32)
     }
 
-    fn size_bytes(&self, places: &[u32]) -> u64 {
-        places.iter().map(|place| self.sizes[*place as usize]).sum()
-    }
-
-    fn excerpt(&self, attestation: &Attestation, places: &[u32]) -> Excerpt {
+    fn excerpt(&self, attestation: &Attestation, party: Party, places: &[u32]) -> Excerpt {
+        let view =
+            |&place: &u32| self.auctions[place as usize].view(party, &self.view_caches[place as usize]);
         Excerpt {
             attestation: attestation.clone(),
-            results: places.iter().map(|place| self.auctions[*place as usize].clone()).collect(),
+            results: places.iter().map(view).collect(),
             proof: self.tree.prove(places.iter().copied()),
         }
     }
