@@ -21,6 +21,8 @@ use tokio::sync::oneshot;
 
 /// More orders than this are signed among the heavy tasks.
 const LIGHT_ORDERS: usize = 256;
+/// So many orders go through the giver's program in one heavy task.
+const ORDERS_A_TASK: usize = 2048;
 /// Enough until the year 2112.
 const VERSIONS_A_MICROSECOND: u64 = 1 << 12;
 /// About a second's worth.
@@ -117,14 +119,15 @@ impl Client {
     /// Runs this party's own program on the orders, and seals and signs them in as few sheets as it can.
     /// If any order is bad, none is sent.
     pub async fn submit(&self, window: Window, orders: Vec<Order>) -> Result<Vec<Ticket>, Error> {
-        let auctions: Vec<_> = orders.iter().map(|order| order.auction).collect();
+        let mut auctions: Vec<_> = orders.iter().map(|order| order.auction).collect();
+        auctions.sort_unstable();
+        auctions.dedup();
         let (epoch, listing) = self.listing(window.round, &auctions).await;
         let pad_keys = self.pad_keys(epoch).await.ok_or(Error::Expired(window))?;
-        let setting = Setting { client: self.clone(), window, epoch, listing, pad_keys };
+        let setting = Arc::new(Setting { client: self.clone(), window, epoch, listing, pad_keys });
         let is_light = orders.len() <= LIGHT_ORDERS;
         // Most of the work needs no register, so calls may overlap in it.
-        let draft = move || setting.draft_all(orders).map(|drafts| (setting, drafts));
-        let (setting, drafts) = if is_light { draft() } else { self.0.host.compute(draft).await }?;
+        let drafts = setting.draft_all(orders).await?;
 
         let unversioned = drafts.iter().filter(|draft| draft.needs_version);
         let shards: BTreeSet<Shard> =
@@ -147,11 +150,10 @@ impl Client {
         register: &mut Register,
     ) -> Vec<Ticket> {
         for sheet in &fresh {
-            register.remember(sheet);
             self.0.subscription.note_sheet(round);
             self.0.scribe.send(Errand::Note(round, Note::Sheet(sheet.clone()))).ok();
         }
-        let (mut commands, mut tickets) = (vec![Command::Post(fresh)], Vec::new());
+        let (mut commands, mut tickets) = (vec![Command::Post(fresh.clone())], Vec::new());
         for (sheet, orders) in orders_by_sheet {
             let (waiter, verdict) = oneshot::channel();
             commands.push(Command::Await(sheet, waiter));
@@ -160,6 +162,10 @@ impl Client {
         let courier = self.0.courier.clone();
         let send = move || commands.into_iter().for_each(|command| drop(courier.send(command)));
         self.0.scribe.send(Errand::Sync(Box::new(send))).ok();
+        // The disk can work meanwhile. No other sheet is signed before this is done, since we hold the register.
+        for sheet in &fresh {
+            register.remember(sheet);
+        }
         tickets
     }
 
@@ -202,16 +208,39 @@ impl Setting {
         self.window.shard(self.client.program().shard_of(auction))
     }
 
-    fn draft_all(&self, orders: Vec<Order>) -> Result<Vec<Draft>, Error> {
-        let (mut drafts, mut complaints) = (Vec::with_capacity(orders.len()), Vec::new());
-        let mut random = self.client.0.host.rng();
-        for (index, order) in orders.into_iter().enumerate() {
-            match self.draft(index, order, &mut random) {
+    /// Runs the giver's program on each order, on many threads if there are many.
+    async fn draft_all(self: &Arc<Self>, orders: Vec<Order>) -> Result<Vec<Draft>, Error> {
+        let count = orders.len();
+        let mut numbered = orders.into_iter().enumerate();
+        let mut parts = Vec::new();
+        if count <= LIGHT_ORDERS {
+            parts.push(self.draft_some(numbered.collect()));
+        } else {
+            let mut tasks = Vec::new();
+            while numbered.len() > 0 {
+                let setting = self.clone();
+                let some = numbered.by_ref().take(ORDERS_A_TASK).collect();
+                tasks.push(self.client.0.host.compute(move || setting.draft_some(some)));
+            }
+            for task in tasks {
+                parts.push(task.await);
+            }
+        }
+
+        let mut drafts = Vec::with_capacity(count);
+        let mut complaints = Vec::new();
+        for (index, outcome) in parts.into_iter().flatten().enumerate() {
+            match outcome {
                 Ok(draft) => drafts.push(draft),
                 Err(reason) => complaints.push((index, reason)),
             }
         }
         if complaints.is_empty() { Ok(drafts) } else { Err(Error::Orders(complaints)) }
+    }
+
+    fn draft_some(&self, orders: Vec<(usize, Order)>) -> Vec<Result<Draft, String>> {
+        let mut random = self.client.0.host.rng();
+        orders.into_iter().map(|(index, order)| self.draft(index, order, &mut random)).collect()
     }
 
     fn draft(&self, index: usize, order: Order, random: &mut Rng) -> Result<Draft, String> {
