@@ -27,8 +27,20 @@ for one auction, and are told to keep it at a quarter of their memory. A batch i
 
 That was not enough. With 400 MiB and a budget of 64 stated, six carriers that flood `market` still had the workers killed, in the third
 of four streams. Sheets were allowed all of the stated memory, while triples and batches each took a quarter on top, and the record of what
-was sent grows with the bids. So sheets now leave 1 GiB for clearing, or half of the memory if that is less. With that half, the same flood
-was cut short and the round was published in 8 s, with no kill and a peak of 311 MiB.
+was sent grows with the bids. So sheets now leave 1 GiB for clearing, or half of the memory if that is less.
+
+We took that for the mend, after a run of an earlier build that gave sheets 200 MiB was published in 8 s with a peak of 311 MiB. It is not
+enough either. On the final build, with a machine that was overloaded five to eight times, and one run each:
+
+| `memory_mib` | budget, MiB | killed above 400 MiB | never killed |
+| --- | --- | --- | --- |
+| 400 | 64 | 16 kills, no result in 41 s | published, at a peak of 565 MiB |
+| 400 | 16 | 7 kills, no result in 36 s | |
+| 200 | 32 | 7 kills, no result in 36 s | 451 MiB, and no result yet after 36 s |
+| 100 | 25 | no kill, published in 31 s, at a peak of 309 MiB | |
+
+A batch a quarter of the size did not help, so the batch is not what fills the memory. We suspect the record of what was sent, which
+grows with the gates and which nothing charges to a bid. We did not measure it. So `memory_mib` is not yet a ceiling.
 
 Operators that state nothing, and have 400 MiB, still get no result until memory is added: they have signed for more bids than fit. The
 worker's log now says so, and what to state next time.
