@@ -39,7 +39,7 @@ def all_cases():
     cases = {"60ms-healthy": Case("lane", APART)}
     for fault, options in FAULTS.items():
         cases[f"60ms-{fault}"] = Case("lane", f"{APART} {options}")
-    # This leader sends its vote but not its block, which keeps the others waiting longer than silence does.
+    # This leader sends its vote but not its block, which may keep the others waiting longer than silence does.
     cases["60ms-mute"] = Case("lane", f"{APART} --fault mute-leader:leader@-1 --fault kill:3")
     for burst, traffic in BURSTS.items():
         for fault, options in FAULTS.items():

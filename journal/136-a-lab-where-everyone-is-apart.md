@@ -30,6 +30,9 @@ stalls whose view the idle log had been waiting in. Either way it logs the deed,
 With a stalled leader and one operator dead, the first worker had its agreed set 367 ms after the close, against 207 ms in a healthy run.
 Those are one run each, of different sizes, on a crowded machine. The design had guessed 170 ms more.
 
+Silence may not be the worst that a leader can do. The older `mute-leader` sends its vote and withholds only the block, and at d88db87 the
+agreement then took 544 ms, in one run. So the benchmark times that too, as `60ms-mute`.
+
 ## What counts as a run
 A system can shorten the wait by turning late bids away. So a run is refused unless every bid that was due 250 ms before the close is
 saved. With a second's delay no such bid can even arrive, so there the margin is 1,250 ms. A refused run stays in the results file with its reason.

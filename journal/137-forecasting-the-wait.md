@@ -27,3 +27,22 @@ Nothing else was fitted. The measurements are older ones, with two operators dea
 
 The last agreement is partly luck: the forecast is for 2,000 auctions. The sample's largest auction has three times the mean's bids and a
 real round's has many more, so the forecast had 61 exchanges for `lane` where a run had 64.
+
+## Against wide gates
+The model stayed. Its hops became five to agree and one to certify, and delivery became a bidder's own part from three operators.
+These are single runs of small rounds, on a machine with five times as many busy threads as cores, or more. They are upper bounds, not a calibration.
+
+| | forecast | measured | exchanges, forecast and measured |
+| --- | --- | --- | --- |
+| `lane`, 200 auctions, 600 ms, two dead | 8.2 s | 10.4 s | 21, 22 |
+| `lane`, 100 auctions, 60 ms, a stalled leader | 0.89 s, without the stall | 1.38 s, of which about 0.2 s is the stall | 21, 22 |
+| `tender`, 200 auctions, 60 ms at 100 Mbit/s, two dead | 1.02 s | 1.64 s | 1, 1 |
+
+All three forecasts are low, and only the first is within 30%. In that run the 22 exchanges took 8.3 s where their hops account for 6.6 s.
+Starved processors would do that, and so would a pool that lacked some template. We did not find out which.
+An earlier run of `capacity` with 50 auctions took 17 s against a forecast of 5 s, and used 227 million products where the estimate had 133.
+So the forecast is only as good as the pool.
+
+## Over all the examples
+`benchmarks/depth.py` sets these estimates beside those of d88db87, at 60 ms. Over 26 programs the median of exchanges fell 2.76 times,
+opened bits rose by 9%, and products rose about 6.7 times. `lane` went from 61 exchanges to 21, and `capacity` from 819 to 156.
