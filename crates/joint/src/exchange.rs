@@ -9,15 +9,28 @@ use bulkhead_sharing::{
 use bytes::Bytes;
 use std::collections::{BTreeMap, VecDeque};
 
-/// How many vectors of one layer are sent before the first of them is opened. So many are always buffered.
-pub const WINDOW: usize = 8;
-/// What is buffered from a peer that is further ahead than that. The rest is asked for when it is needed.
+/// What the [`window`] has beyond the vectors that a link holds, so that there is always one to work on.
+const LEAST_WINDOW: usize = 8;
+const MOST_WINDOW: usize = 1024;
+/// What is buffered from a peer that is more than two windows ahead. The rest is asked for when it is needed.
 const AHEAD_BYTES: usize = 4 << 20;
 /// What a buffered vector costs beyond its shares.
 const VECTOR_OVERHEAD_BYTES: usize = 512;
 const MOST_ASKED_AT_ONCE: u8 = 16;
 /// For so many openings, vectors that come too late to be used are still checked for lies.
 const AUDIT_LAG: usize = 8;
+
+/// How many vectors of one layer are sent before the first of them is opened.
+///
+/// A vector is opened half a round trip after it leaves. So that a link never waits for that, the window holds all
+/// that one stream alone could send in that time to a bare quorum.
+pub fn window(context: &Context) -> usize {
+    let network = context.network;
+    let bytes_a_second = u128::from(network.bytes_a_second) / context.enough_peers() as u128;
+    let bytes_in_flight = bytes_a_second * network.round_trip.as_micros() / 2_000_000;
+    let vector_bytes = context.shape.vector_bytes() / if network.is_worth_folding() { 2 } else { 1 };
+    (bytes_in_flight / vector_bytes as u128 + LEAST_WINDOW as u128).min(MOST_WINDOW as u128) as usize
+}
 
 #[derive(Clone)]
 pub struct Received {
@@ -125,7 +138,8 @@ impl Exchange {
         if peer.ahead.contains_key(&index) {
             return false;
         }
-        if distance as usize >= WINDOW && peer.ahead_bytes + bytes > AHEAD_BYTES {
+        // A peer that has opened all that we have sent is at most two windows ahead.
+        if distance as usize >= 2 * window(context) && peer.ahead_bytes + bytes > AHEAD_BYTES {
             peer.missed = peer.missed.max(index.saturating_add(1));
             peer.asked = peer.asked.min(index);
             return false;
@@ -170,12 +184,12 @@ impl Exchange {
 
     fn ask(&mut self, context: &Context, from: OperatorId) {
         let (peer, first) = (&mut self.peers[from], self.next);
-        let lacking =
-            (first..).take(MOST_ASKED_AT_ONCE.into()).take_while(|index| !peer.ahead.contains_key(index));
+        let lacking = (first..peer.missed)
+            .take(MOST_ASKED_AT_ONCE.into())
+            .take_while(|index| !peer.ahead.contains_key(index));
         let count = lacking.count() as u8;
         if count > 0 {
-            // What it has not sent yet, it will not send for this request.
-            peer.asked = (first + u32::from(count)).min(peer.missed.max(first + 1));
+            peer.asked = first + u32::from(count);
             context.send(from, &Message::WantVectors { stream: self.stream, first, count });
         }
     }
@@ -200,9 +214,15 @@ impl Exchange {
 
     /// Asks for what is overdue. If the stream has come to rest, returns all that is left to audit.
     pub fn retry(&mut self, context: &Context) -> VecDeque<Settled> {
-        if self.waiting.as_mut().is_some_and(Overdue::tick) {
+        if self.waiting.as_mut().is_some_and(|overdue| overdue.tick(context)) {
             tracing::info!(path = "joint-ask-vectors", shard = %context.shard, stream = self.stream, index = self.next);
-            context.peers().for_each(|peer| self.ask(context, peer));
+            for peer in context.peers() {
+                if self.next < self.peers[peer].missed {
+                    self.ask(context, peer);
+                } else if !self.peers[peer].ahead.contains_key(&self.next) {
+                    context.send(peer, &Message::ProbeVectors { stream: self.stream });
+                }
+            }
         }
         let at_rest = std::mem::replace(&mut self.next_at_last_tick, self.next) == self.next;
         if at_rest { std::mem::take(&mut self.settled) } else { VecDeque::new() }

@@ -11,7 +11,8 @@
 //!   computation that is started again from nothing sends the same bytes.
 //! - **Timers decide only what is tried**: when to ask again, and when to stop waiting for all operators and
 //!   prove instead. No value and no accusation depends on one.
-//! - **A peer's reach is limited.** It can make us buffer a few megabytes for each stream, resend what we
+//! - **A peer's reach is limited.** It can make us buffer, for each stream, a few megabytes or a few times what
+//!   the declared link holds in flight. It can make us resend what we
 //!   sent at a limited rate, and prove or answer once for each block that an honest operator wants.
 //!
 //! Being named lowers no threshold. A named operator's word is looked at last, and only if the others' does
@@ -44,7 +45,7 @@ use parking_lot::Mutex;
 use pool::Pool;
 use std::{sync::Arc, time::Duration};
 use tokio::sync::Notify;
-use wire::{Message, Series};
+use wire::{Message, Part, Series, Want};
 
 /// How often we look for what is overdue.
 const RETRY_TICK: Duration = Duration::from_millis(100);
@@ -225,9 +226,9 @@ impl Shared {
                 self.channel(stream).exchange.lock().note_missed(context, from, vectors);
             }
             Message::Block { series, index, part } => {
-                let is_request = matches!(part, wire::Part::Want(_));
+                let has_lost_bulk = matches!(part, Part::Want(Want::Products | Want::Claim));
                 self.with_pool(|pool, turn| pool.receive(turn, from, series, index, part));
-                if is_request {
+                if has_lost_bulk {
                     self.tell_progress(from, series.stream);
                 }
             }
@@ -241,6 +242,10 @@ impl Shared {
             Message::WantVectors { stream, first, count } => {
                 self.channel(stream).exchange.lock().resend(context, from, first, count);
                 self.tell_progress(from, stream);
+            }
+            Message::ProbeVectors { stream } => {
+                let vectors = self.channel(stream).exchange.lock().sent_vectors();
+                context.send(from, &Message::Progress { stream, blocks: Vec::new(), vectors });
             }
         }
     }

@@ -48,6 +48,8 @@ struct Contribution {
     judged: usize,
     /// Whether we have asked it without waiting, since we last changed what we want.
     asked: bool,
+    /// What it has reported as sent, and we did not get. There is no need to probe for that again.
+    lost: Option<Want>,
 }
 
 /// What became of a block in one step, as far as the pool cares.
@@ -130,7 +132,41 @@ impl Making {
                     self.help(context, want);
                 }
             }
+            Part::Probe(want) => {
+                if self.has_bulk(context.me, want) {
+                    context.send(from, &self.message(Part::Sent(want)));
+                }
+                if !named && want == Want::Claim {
+                    self.help(context, want);
+                }
+            }
+            Part::Sent(want) => {
+                let is_of_use = match want {
+                    Want::Products => !self.finished && !self.proving,
+                    Want::Claim => self.proving && (!self.finished || self.stuck),
+                    Want::Answers { .. } => false,
+                };
+                if is_of_use && !self.has_bulk(from, want) && self.operators[from].lost != Some(want) {
+                    self.operators[from].lost = Some(want);
+                    context.send(from, &self.message(Part::Want(want)));
+                }
+            }
         }
+    }
+
+    /// Whether we hold this operator's products, or its claim.
+    fn has_bulk(&self, operator: OperatorId, want: Want) -> bool {
+        match want {
+            Want::Products => self.operators[operator].products.is_some(),
+            Want::Claim => self.operators[operator].claim.is_some(),
+            Want::Answers { .. } => false,
+        }
+    }
+
+    /// Asks for a peer's products or claim if they are known to be lost, and otherwise probes for them.
+    fn chase(&self, context: &Context, peer: OperatorId, want: Want) {
+        let is_lost = self.operators[peer].lost == Some(want);
+        context.send(peer, &self.message(if is_lost { Part::Want(want) } else { Part::Probe(want) }));
     }
 
     fn add_answers(&mut self, answers: Vec<(OperatorId, Signed<Answer>)>) {
@@ -170,7 +206,7 @@ impl Making {
             self.stuck = true;
             let silent =
                 context.peers().filter(|&peer| self.finished && self.operators[peer].claim.is_none());
-            silent.for_each(|peer| context.send(peer, &self.message(Part::Want(Want::Claim))));
+            silent.for_each(|peer| self.chase(context, peer, Want::Claim));
         }
     }
 
@@ -182,14 +218,18 @@ impl Making {
     }
 
     pub fn retry(&mut self, context: &Context) {
-        if !self.finished && self.overdue.tick() {
+        if !self.finished && self.overdue.tick(context) {
             self.stuck |= self.proving;
             context.peers().for_each(|peer| self.ask(context, peer, true));
         }
     }
 
+    /// We are `stuck` if only a timer says that something is missing.
     fn ask(&self, context: &Context, peer: OperatorId, stuck: bool) {
-        let want = |want| context.send(peer, &self.message(Part::Want(want)));
+        let want = |want| match want {
+            Want::Products | Want::Claim if stuck => self.chase(context, peer, want),
+            _ => context.send(peer, &self.message(Part::Want(want))),
+        };
         if !self.proving {
             if self.operators[peer].products.is_none() {
                 want(Want::Products);

@@ -1,11 +1,21 @@
+//! When to suspect that a frame is lost.
+//!
+//! A timer cannot tell a lost frame from one that waits in a queue, and to ask for that one again makes the queue
+//! longer. So what is overdue is first *probed* for. The answer travels behind all that the peer has sent, so
+//! whatever it reports as sent and we still lack is really lost. Only that is asked for.
+
+use crate::{RETRY_TICK, context::Context};
+
 /// Counts the ticks that something has been waited for.
 #[derive(Default)]
 pub struct Overdue(u32);
 
 impl Overdue {
-    /// Whether to ask again now: after 2, 4 and 8 ticks, and then after every 8.
-    pub fn tick(&mut self) -> bool {
+    /// Whether to look into it now: 2, 4 and 8 ticks after the declared round trip, and then after every 8.
+    pub fn tick(&mut self, context: &Context) -> bool {
         self.0 = self.0.wrapping_add(1);
-        matches!(self.0, 2 | 4) || self.0.is_multiple_of(8)
+        let trip_ticks = context.network.round_trip.as_millis() / RETRY_TICK.as_millis();
+        let late_ticks = u128::from(self.0).saturating_sub(trip_ticks);
+        matches!(late_ticks, 2 | 4) || (late_ticks > 0 && late_ticks.is_multiple_of(8))
     }
 }

@@ -3,7 +3,7 @@
 use crate::{
     Shared,
     audit::audit,
-    exchange::{Own, Received, WINDOW},
+    exchange::{Own, Received, window},
     wire::{Message, Series},
 };
 use bulkhead_primitives::{AuctionId, Digest, Party};
@@ -250,9 +250,10 @@ impl Joint for Stream {
         }
 
         let vectors = fill_vectors(pieces, most_groups);
+        let window = window(&self.shared.context);
         let mut unsent = vectors.iter();
         for pieces in &vectors {
-            for pieces in unsent.by_ref().take(WINDOW - self.in_flight.len()) {
+            for pieces in unsent.by_ref().take(window - self.in_flight.len()) {
                 self.send(|vector| {
                     vector.reserve(pieces.iter().map(Piece::opened_groups).sum::<usize>() * GROUP_BITS / 8);
                     for piece in pieces {

@@ -54,6 +54,10 @@ pub enum Message {
         first: u32,
         count: u8,
     },
+    /// "How many vectors have you sent?" The answer is a [`Message::Progress`] that names no blocks.
+    ProbeVectors {
+        stream: u8,
+    },
 }
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,6 +76,9 @@ pub enum Part {
     /// By prover. The signatures are verified only if there is a lie.
     Answers(Vec<(OperatorId, Signed<Answer>)>),
     Want(Want),
+    /// As `Want`, but what has been sent before is only reported, with `Sent`.
+    Probe(Want),
+    Sent(Want),
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -125,7 +132,11 @@ impl Message {
 
     /// Whether it makes us send something.
     pub(crate) fn is_request(&self) -> bool {
-        matches!(self, Self::Hello | Self::WantVectors { .. } | Self::Block { part: Part::Want(_), .. })
+        match self {
+            Self::Hello | Self::WantVectors { .. } | Self::ProbeVectors { .. } => true,
+            Self::Block { part, .. } => matches!(part, Part::Want(_) | Part::Probe(_) | Part::Sent(_)),
+            Self::Progress { .. } | Self::Vector { .. } => false,
+        }
     }
 
     /// Whether `from` could honestly have sent this: in its own name, and within every limit.
@@ -135,7 +146,7 @@ impl Message {
             Self::Progress { stream, blocks, .. } => {
                 *stream < shape.streams() && blocks.len() <= Template::all().count()
             }
-            Self::WantVectors { stream, .. } => *stream < shape.streams(),
+            Self::WantVectors { stream, .. } | Self::ProbeVectors { stream } => *stream < shape.streams(),
             Self::Block { series, part, .. } => {
                 series.stream < shape.streams() && part.fits(from, shape.of_template(series.template))
             }
@@ -161,7 +172,7 @@ impl Part {
                         .iter()
                         .all(|(prover, answer)| answer.signer == from && Committee::Seven.contains(*prover))
             }
-            Self::Want(_) => true,
+            Self::Want(_) | Self::Probe(_) | Self::Sent(_) => true,
         }
     }
 }

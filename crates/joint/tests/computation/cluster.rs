@@ -6,7 +6,7 @@ use bulkhead_joint::{
     wire::{Message, Part},
 };
 use bulkhead_primitives::{
-    Committee, Digest, OperatorId, Roster, SecretKey, Shard, Signed, Statement, Window,
+    Committee, Digest, OperatorId, Roster, SecretKey, Shard, Signed, Statement, Time, Window,
 };
 use bulkhead_sharing::{Evidence, Joint, PadBook, Seeds, Shape, Shares, opening::Vector};
 use bulkhead_simulator::{Simulation, World};
@@ -39,6 +39,8 @@ pub fn circuit_ands() -> u64 {
 /// Decides what becomes of a message from one operator to another.
 type Tamper = Box<dyn FnMut(&Cluster, u8, u8, Message) -> Option<Message> + Send>;
 
+type Queues = BTreeMap<(u8, u8), Time>;
+
 #[derive(Clone)]
 pub struct Cluster(Arc<Inner>);
 
@@ -51,6 +53,8 @@ struct Inner {
     tamper: Mutex<Tamper>,
     stormy: Mutex<Option<Rng>>,
     network: Mutex<Network>,
+    /// Present if frames take time: what the network is really like, and when each link will have sent its queue.
+    queues: Mutex<Option<(Network, Queues)>>,
     sent: Mutex<Vec<(u8, u8, Message)>>,
     accused: Mutex<BTreeSet<u8>>,
 }
@@ -89,6 +93,7 @@ pub fn simulate<F: Future>(
             running: Mutex::default(),
             tamper: Mutex::new(Box::new(|_, _, _, message| Some(message))),
             stormy: Mutex::default(),
+            queues: Mutex::default(),
             network: Mutex::new(Network::LOCAL),
             sent: Mutex::default(),
             accused: Mutex::default(),
@@ -107,6 +112,22 @@ impl Cluster {
         *self.0.network.lock() = network;
     }
 
+    /// From now on frames queue for their link's share of this rate, and then travel for half this round trip.
+    pub fn slow_down(&self, network: Network) {
+        *self.0.queues.lock() = Some((network, Queues::new()));
+    }
+
+    fn time_on_the_way(&self, from: u8, to: u8, message: &Message) -> Duration {
+        let Some((network, queues)) = &mut *self.0.queues.lock() else { return Duration::from_millis(1) };
+        let peers = self.0.keys.len() as u64 - 1;
+        let bytes = message.encode(&[]).len() as u64;
+        let now = self.0.host.now();
+        let free_at = queues.entry((from, to)).or_default();
+        *free_at =
+            now.max(*free_at) + Duration::from_micros(1 + bytes * peers * 1_000_000 / network.bytes_a_second);
+        free_at.since(now) + network.round_trip / 2
+    }
+
     /// From now on a fifth of all frames are lost, and others repeated or held for up to a second.
     pub fn storm(&self) {
         *self.0.stormy.lock() = Some(self.0.host.rng());
@@ -114,6 +135,7 @@ impl Cluster {
 
     /// Delivers a message as if `from` had sent it.
     pub fn post(&self, from: u8, to: u8, message: &Message) {
+        let least_delay = self.time_on_the_way(from, to, message) - Duration::from_millis(1);
         let delays_ms = match &mut *self.0.stormy.lock() {
             None => vec![1],
             Some(random) => match random.random_range(0..10) {
@@ -125,7 +147,7 @@ impl Cluster {
         };
         for delay_ms in delays_ms {
             let (cluster, frame) = (self.clone(), message.encode(&[]));
-            let arrival = self.0.host.sleep(Duration::from_millis(delay_ms));
+            let arrival = self.0.host.sleep(least_delay + Duration::from_millis(delay_ms));
             let deliver = async move {
                 arrival.await;
                 let receiver = cluster.0.running.lock().get(&to).cloned();

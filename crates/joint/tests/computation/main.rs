@@ -8,6 +8,7 @@ mod faults;
 mod folded;
 mod limits;
 mod masks;
+mod queues;
 
 use bulkhead_joint::wire::{Message, Part};
 
