@@ -30,6 +30,7 @@ mod overdue;
 mod pool;
 mod stream;
 mod supply;
+mod warmth;
 pub mod wire;
 
 pub use stream::Stream;
@@ -43,7 +44,13 @@ use context::Context;
 use exchange::Exchange;
 use parking_lot::Mutex;
 use pool::Pool;
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
 use tokio::sync::Notify;
 use wire::{Message, Part, Series, Want};
 
@@ -103,6 +110,8 @@ struct Shared {
     pool: Mutex<Pool>,
     signals: pool::Signals,
     streams: Vec<Channel>,
+    /// Of the gates that are wanted.
+    expected_opened_bytes: AtomicU64,
 }
 
 /// One stream's openings.
@@ -123,6 +132,7 @@ impl Computation {
             pool: Mutex::new(Pool::default()),
             signals: pool::Signals::new(streams),
             streams: (0..streams).map(channel).collect(),
+            expected_opened_bytes: AtomicU64::new(0),
         });
         let workers = host.parallelism().clamp(1, 2 * usize::from(streams));
         let mut tasks: Vec<_> = (0..workers).map(|_| host.spawn_heavy(pool::work(shared.clone()))).collect();
@@ -155,6 +165,13 @@ impl Computation {
     pub fn want(&self, usage: &Usage) {
         let wanted = self.blocks_for(usage);
         self.shared.with_pool(|pool, turn| pool.want(turn, &wanted));
+        self.shared.expected_opened_bytes.store(usage.opened_bits() / 8, Ordering::Relaxed);
+    }
+
+    /// Readies the links for the gates that are wanted, until the streams are handed out or are seconds late.
+    /// Start it [`Network::warm_up_time`] before they are expected. On a fast network it sends nothing.
+    pub async fn keep_links_warm(&self) {
+        warmth::keep_warm(&self.shared).await;
     }
 
     /// How much of what these gates need is ready, in hundredths.
@@ -217,6 +234,7 @@ impl Shared {
         }
         match message {
             Message::Hello => self.start_afresh(from),
+            Message::Padding { .. } => {}
             Message::Progress { stream, blocks, vectors } => {
                 for (template, blocks) in blocks {
                     self.with_pool(|pool, turn| {

@@ -140,6 +140,10 @@ impl Pool {
         started
     }
 
+    pub fn is_evaluating(&self) -> bool {
+        self.evaluating
+    }
+
     /// Returns false if it had begun before.
     pub fn begin_evaluation(&mut self, turn: Turn) -> bool {
         let first = !std::mem::replace(&mut self.evaluating, true);

@@ -85,6 +85,7 @@ pub async fn clear(live: &Live, from_desk: mpsc::UnboundedReceiver<Handover>, me
     let support = async {
         futures::join!(
             shun_the_named(worker, computation),
+            warm_links(live, computation),
             pool::fill(live, computation, pool::Arrivals { bids: &bids, samples }, memory_bytes)
         );
         pending().await
@@ -105,6 +106,26 @@ fn declared_network(engine: &Engine) -> bulkhead_joint::Network {
     bulkhead_joint::Network {
         round_trip: Duration::from_micros(network.round_trip_micros.into()),
         bytes_a_second: u64::from(network.megabits_per_second) * 125_000,
+    }
+}
+
+/// Warms the links before the close, and again before each close that it is moved to.
+async fn warm_links(live: &Live, computation: &Computation) {
+    let worker = &live.post.worker;
+    let warm_up_time = declared_network(&live.post.engine).warm_up_time();
+    let close_in = |view: &View| view.deployment(live.post.deployment).close_of(live.window);
+    loop {
+        let close = close_in(&worker.view());
+        let warm = async {
+            worker.host.sleep(close.since(worker.host.now() + warm_up_time)).await;
+            computation.keep_links_warm().await;
+            pending().await
+        };
+        tokio::select! {
+            biased;
+            _ = worker.view.until(|view| close_in(view) != close) => {}
+            never = warm => return never,
+        }
     }
 }
 
