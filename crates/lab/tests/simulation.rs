@@ -30,6 +30,11 @@ fn seeds_with_more_programs_and_faults_keep_every_promise() {
 }
 
 #[test]
+fn seeds_with_programs_for_slow_networks_keep_every_promise() {
+    passes(1_000_000..1_000_010);
+}
+
+#[test]
 fn so_does_one_with_all_640_bidders() {
     simulate(1, Size::AllBidders).unwrap();
 }

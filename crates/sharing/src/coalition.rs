@@ -31,6 +31,11 @@ impl Coalition {
         self.streams(&Label::Triples { block }).add_to(Part::InputMask.start(), [opened]);
     }
 
+    /// Takes the masks off a block's corrections.
+    pub fn strip_corrections(&self, block: BlockName, corrections: &mut [u8]) {
+        self.streams(&Label::Triples { block }).add_to(Part::ProductMask.start(), [corrections]);
+    }
+
     fn streams(&self, label: &Label) -> Streams {
         let keys =
             self.0.iter().flat_map(|seeds| seeds.iter().map(|(holders, _)| holders).zip(seeds.derive(label)));

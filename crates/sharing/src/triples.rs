@@ -242,6 +242,11 @@ fn run(steps: &[Step], publics: &[Slab], terms: &mut [Trio]) {
 }
 
 impl Corrections {
+    /// The public bits, group by group.
+    pub fn words(&self) -> impl Iterator<Item = u64> {
+        self.0.words()
+    }
+
     /// `None` unless these are the products of every operator, and they lie on one polynomial.
     pub fn from_all(committee: Committee, products: &[(OperatorId, &[u8])]) -> Option<Self> {
         opening::interpolate(committee, 2 * committee.faults(), committee.size(), products).map(Self)

@@ -7,13 +7,18 @@ use crate::{
 use bulkhead_joint::{Network, wire::Message};
 use bulkhead_primitives::{
     Committee::{self, Four, Seven},
-    Signature,
+    OperatorId, Signature,
 };
-use bulkhead_sharing::{folding, opening::Vector};
-use std::time::Duration;
+use bulkhead_sharing::{
+    GROUP_BITS,
+    folding::{self, Unfolder},
+    opening::Vector,
+};
+use std::{collections::BTreeMap, time::Duration};
 
+/// Nobody without shares can unfold, so the tests of secrecy listen to whole vectors. This carries their verdict over.
 #[test]
-fn folding_halves_the_bytes_and_changes_no_result() {
+fn what_is_sent_is_a_function_of_the_whole_vectors_with_half_their_bytes() {
     for committee in [Four, Seven] {
         let run = |network: Network| {
             simulate(committee, 1, |cluster, _| async move {
@@ -21,19 +26,26 @@ fn folding_halves_the_bytes_and_changes_no_result() {
                 cluster.declare(network);
                 cluster.start(everyone.clone());
                 let result = cluster.evaluate(everyone).await;
-                let mut bytes = 0;
-                for (_, _, message) in cluster.take_sent() {
-                    if let Message::Vector { shares, .. } = message {
-                        bytes += shares.len();
+                let mut vectors = BTreeMap::new();
+                for (from, to, message) in cluster.take_sent() {
+                    if let Message::Vector { name, shares, .. } = message {
+                        vectors.insert((from, to, name.stream, name.index), shares.to_vec());
                     }
                 }
-                (result, bytes)
+                (result, vectors)
             })
         };
-        let (whole_result, whole_bytes) = run(Network::LOCAL);
-        let (folded_result, folded_bytes) = run(DISTANT);
+        let (whole_result, whole) = run(Network::LOCAL);
+        let (folded_result, folded) = run(DISTANT);
         assert_eq!(folded_result, whole_result);
-        assert!(folded_bytes * 100 < whole_bytes * 55, "{folded_bytes} of {whole_bytes}");
+
+        let mut expected = whole.clone();
+        for (&(from, ..), shares) in expected.iter_mut().filter(|(_, shares)| shares.len() > GROUP_BITS / 8) {
+            *shares = Unfolder::new(committee, OperatorId(from), shares).message();
+        }
+        assert!(folded == expected);
+        let [whole, folded] = [whole, folded].map(|vectors| vectors.values().map(Vec::len).sum::<usize>());
+        assert!(folded * 100 < whole * 55, "{folded} of {whole}");
     }
 }
 

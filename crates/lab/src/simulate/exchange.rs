@@ -3,7 +3,7 @@
 use super::scenario::{Size, pick};
 use anyhow::Context;
 use bulkhead_client::Admin;
-use bulkhead_compiler::Options;
+use bulkhead_compiler::{Network, Options};
 use bulkhead_engine::Engine;
 use bulkhead_host::{Host, Rng};
 use bulkhead_language::ir;
@@ -32,6 +32,15 @@ const OTHER_EXAMPLES: &[(&str, &str)] = &examples![
     "viaduct/two_round_bidding"
 ];
 const OTHER_EXAMPLES_FROM_SEED: u64 = 1_000;
+/// Two seeds in three then compile for a slow network, which brings wide gates, folded vectors and longer timers.
+/// The simulated links follow the weather, whatever is declared.
+const NETWORKS_FROM_SEED: u64 = 1_000_000;
+const SLOW_NETWORKS: [Network; 4] = [
+    Network { round_trip_micros: 60_000, megabits_per_second: 1_000 },
+    Network { round_trip_micros: 60_000, megabits_per_second: 10_000 },
+    Network { round_trip_micros: 20_000, megabits_per_second: 100 },
+    Network { round_trip_micros: 300_000, megabits_per_second: 1_000 },
+];
 
 pub struct Exchange {
     pub id: DeploymentId,
@@ -62,7 +71,11 @@ impl Exchange {
         let source = [Committee::Four, Committee::Seven]
             .into_iter()
             .fold(source.to_owned(), |source, other| source.replace(&declare(other), &declare(committee)));
-        let compiled = bulkhead_compiler::compile(&source, Options::default());
+        let mut options = Options::default();
+        if seed >= NETWORKS_FROM_SEED && random.random_ratio(2, 3) {
+            options.network = pick(&SLOW_NETWORKS, random);
+        }
+        let compiled = bulkhead_compiler::compile(&source, options);
         let engine =
             Engine::new(Arc::new(compiled.ok().with_context(|| format!("{name} does not compile"))?));
         let shape =
@@ -152,9 +165,10 @@ impl fmt::Display for Exchange {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let Self { program: Program { name, shards, .. }, workload, keys, period, .. } = self;
         let (rounds, bids, bidders) = (workload.rounds, workload.rows.len(), keys.len());
+        let Network { round_trip_micros, megabits_per_second } = self.engine.program().options.network;
         write!(
             f,
-            "{name}: {rounds} rounds of {period:?} a stage, {shards} shards, {bids} bids from {bidders} bidders"
+            "{name}, for {round_trip_micros} µs and {megabits_per_second} Mbit/s: {rounds} rounds of {period:?} a stage, {shards} shards, {bids} bids from {bidders} bidders"
         )
     }
 }

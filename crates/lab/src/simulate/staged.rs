@@ -3,6 +3,7 @@
 use super::{Cluster, Passed, Scenario, exchange::Exchange, play, supervise};
 use anyhow::{Context, Result};
 use bulkhead_client::{Client, Config};
+use bulkhead_compiler::{Network, Options};
 use bulkhead_engine::Engine;
 use bulkhead_harness::record::{self, Findings, PublicRecord};
 use bulkhead_host::Rng;
@@ -39,10 +40,21 @@ impl Scenario {
     }
 
     /// Adds a deployment of one shard and one stream.
-    pub fn deploying(mut self, source: &str, workload: impl FnOnce(&Interface) -> Workload) -> Result<Self> {
+    pub fn deploying(self, source: &str, workload: impl FnOnce(&Interface) -> Workload) -> Result<Self> {
+        self.deploying_on(Network::default(), source, workload)
+    }
+
+    /// The same, compiled for this network. The simulated links stay as they are.
+    pub fn deploying_on(
+        mut self,
+        network: Network,
+        source: &str,
+        workload: impl FnOnce(&Interface) -> Workload,
+    ) -> Result<Self> {
         let id = DeploymentId::try_from(self.exchanges.len())?;
-        let compiled =
-            bulkhead_compiler::compile(source, Default::default()).ok().context("it does not compile")?;
+        let compiled = bulkhead_compiler::compile(source, Options { network, ..Options::default() })
+            .ok()
+            .context("it does not compile")?;
         let (engine, shape) = (Engine::new(Arc::new(compiled)), Shape::new(1, 3).context("no such shape")?);
         let program = bulkhead_deployment::describe(&format!("staged-{id}"), source, &engine, 1, shape);
         let central = bulkhead_language::lower(source).ok().context("it does not compile")?;

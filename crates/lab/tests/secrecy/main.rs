@@ -9,3 +9,5 @@ mod masks;
 mod pairs;
 mod recording;
 mod traces;
+mod uniform;
+mod withheld;

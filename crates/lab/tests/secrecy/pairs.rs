@@ -2,7 +2,8 @@
 //!
 //! Operators 0 and 1 pool all that they have with carrier 2, who bids too much and wins nothing.
 
-use crate::recording::{Frame, GROUP_BYTES, Recording};
+use crate::recording::{FOLDED, Frame, GROUP_BYTES, Recording, WIDE};
+use bulkhead_compiler::Network;
 use bulkhead_harness::local::Node;
 use bulkhead_lab::simulate::{Member, Scenario};
 use bulkhead_language::interface::Interface;
@@ -12,7 +13,7 @@ use bulkhead_workload::{Listing, Row, Workload};
 use std::time::Duration;
 
 const LANE: &str = include_str!("../../../../examples/lane.bh");
-const WINDOW: Window = Window { deployment: 0, round: 0, stage: 0 };
+pub const WINDOW: Window = Window { deployment: 0, round: 0, stage: 0 };
 const AUCTIONS: u32 = 256;
 const CORRUPT: Party = Party { role: 0, number: 2 };
 const SHIPPER: Party = Party { role: 1, number: 0 };
@@ -20,7 +21,7 @@ const SHIPPER: Party = Party { role: 1, number: 0 };
 const CHI_SQUARED_MAX: f64 = 415.0;
 
 #[derive(Clone, Copy)]
-enum World {
+pub enum World {
     /// Nearly every bit of an honest bid is 0.
     Cheap,
     /// Most are 1.
@@ -67,8 +68,9 @@ fn workload(world: World, interface: &Interface) -> Workload {
 }
 
 /// With an operator dead, all triples take proofs.
-fn record(world: World, seed: u64, is_one_dead: bool) -> Recording {
-    let scenario = Scenario::calm().deploying(LANE, |interface| workload(world, interface)).unwrap();
+pub fn record_on(network: Network, world: World, seed: u64, is_one_dead: bool) -> Recording {
+    let scenario =
+        Scenario::calm().deploying_on(network, LANE, |interface| workload(world, interface)).unwrap();
     Recording::of(seed, scenario, async |cluster| {
         while cluster.bidders.lock().is_empty() {
             cluster.world.sleep(Duration::from_millis(10)).await;
@@ -88,8 +90,10 @@ fn outcomes(recording: &Recording) -> impl Iterator<Item = (u32, &Outcome)> {
 
 #[test]
 fn the_coalition_gets_frames_of_the_same_sizes_at_the_same_moments_and_sees_the_same_aborts() {
-    for is_one_dead in [false, true] {
-        let [cheap, dear] = [World::Cheap, World::Dear].map(|world| record(world, 0, is_one_dead));
+    let local = Network::default();
+    for (network, is_one_dead) in [(local, false), (local, true), (FOLDED, false), (FOLDED, true)] {
+        let [cheap, dear] =
+            [World::Cheap, World::Dear].map(|world| record_on(network, world, 0, is_one_dead));
         assert_eq!(cheap.staged.took("joint-proofs") > 0, is_one_dead);
 
         let seen = |recording: &Recording| -> Vec<_> {
@@ -160,8 +164,18 @@ fn chi_squared(one: &[u8], other: &[u8]) -> f64 {
 
 #[test]
 fn twenty_seeds_cannot_tell_the_worlds_apart_and_all_twenty_one_can() {
+    compare_worlds(Network::default());
+}
+
+#[test]
+fn the_same_holds_with_wide_gates() {
+    compare_worlds(WIDE);
+}
+
+fn compare_worlds(network: Network) {
     // Two clusters, so that the masks are independent.
-    let (cheap, dear) = (record(World::Cheap, 1, false), record(World::Dear, 2, false));
+    let (cheap, dear) =
+        (record_on(network, World::Cheap, 1, false), record_on(network, World::Dear, 2, false));
     for (members, can_tell) in [(2, false), (3, true)] {
         let [one, other] =
             [&cheap, &dear].map(|recording| stripped(recording, &recording.coalition(members, 0)));

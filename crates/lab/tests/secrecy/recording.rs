@@ -1,6 +1,7 @@
 //! Listens at every operator, and puts what was opened back together.
 
-use bulkhead_joint::wire::Message as Joint;
+use bulkhead_compiler::Network;
+use bulkhead_joint::wire::{Message as Joint, Part, Series};
 use bulkhead_lab::{
     intercept::{Insider, Line, Meddler, Message, Peer},
     simulate::{Cluster, Exchange, Scenario, Staged, stage},
@@ -8,7 +9,8 @@ use bulkhead_lab::{
 use bulkhead_primitives::{AuctionId, Committee, Epoch, OperatorId, Party, Time, Window, codec};
 use bulkhead_protocol::feed::Feed;
 use bulkhead_sharing::{
-    Carry, Coalition, GROUP_BITS, InTheClear, Layer, Outcome, Rows, Seeds, Shares, Template, opening,
+    BlockName, Carry, Coalition, GROUP_BITS, InTheClear, Layer, Outcome, Rows, Seeds, Shares, Template,
+    opening, triples::Corrections,
 };
 use bytes::Bytes;
 use futures::executor::block_on;
@@ -16,6 +18,10 @@ use parking_lot::Mutex;
 use std::{collections::BTreeMap, sync::Arc};
 
 pub const GROUP_BYTES: usize = GROUP_BITS / 8;
+/// It calls for wide gates, and leaves vectors whole, so that they can be read off the wire.
+pub const WIDE: Network = Network { round_trip_micros: 60_000, megabits_per_second: 10_000 };
+/// It calls for wide gates and folded vectors.
+pub const FOLDED: Network = Network { megabits_per_second: 1_000, ..WIDE };
 
 /// A frame that one of an operator's processes sent or got.
 pub struct Frame {
@@ -105,6 +111,31 @@ impl Recording {
         }
         assert_eq!(groups.len(), 0);
         openings
+    }
+
+    /// What each operator sent for one block.
+    pub fn products(&self, block: BlockName) -> BTreeMap<OperatorId, Bytes> {
+        let wanted = (block.shard, Series { stream: block.stream, template: block.template }, block.index);
+        let mut sent = BTreeMap::new();
+        for frame in self.frames.iter().filter(|frame| frame.is_outgoing) {
+            if let Message::Joint(shard, Joint::Block { series, index, part }) = &frame.message
+                && let Part::Products { products } | Part::Claim { products, .. } = part
+                && (*shard, *series, *index) == wanted
+            {
+                sent.insert(frame.operator, products.clone());
+            }
+        }
+        sent
+    }
+
+    pub fn corrections(&self, block: BlockName) -> Vec<u8> {
+        let products = self.products(block);
+        let points: Vec<_> = products.iter().map(|(sender, products)| (*sender, &products[..])).collect();
+        Corrections::from_proved(Committee::Seven, &points)
+            .unwrap()
+            .words()
+            .flat_map(u64::to_le_bytes)
+            .collect()
     }
 
     /// The values of a window's vectors, end to end.
