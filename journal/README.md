@@ -107,3 +107,5 @@ If you read only five, read 01, 21, 33, 40 and 71.
 | [132](132-five-hops-to-agree.md) | Five hops from the close to the agreed set |
 | [133](133-how-long-to-wait-for-a-leader.md) | How long to wait for a leader |
 | [123](123-an-independent-attack-on-the-runtime.md) | An independent attack on the runtime's mends |
+| [130](130-folded-openings.md) | Folded openings |
+| [131](131-queues-and-slow-start.md) | A queue is not a loss, and an idle link is not ready |
