@@ -1,11 +1,7 @@
 //! What a run measured.
 
-use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 /// `report.json`. docs/running.md defines each figure.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -114,37 +110,6 @@ impl Report {
             operators,
             ..self
         }
-    }
-}
-
-/// What one machine of a load generator measured.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SliceReport {
-    pub deployment: String,
-    pub index: u32,
-    pub of: u32,
-    /// How many results differ from the central program's.
-    pub wrong: u64,
-    /// Of the whole load, since every slice sees every shard's certificate.
-    pub and_gates: u64,
-    pub rounds: Vec<Figures>,
-}
-
-impl SliceReport {
-    pub fn merge(slices: &[Self]) -> Result<Report> {
-        let first = slices.first().context("there are no reports")?;
-        let (mut rounds, mut seen) = (vec![Figures::default(); first.rounds.len()], BTreeSet::new());
-        for Self { deployment, index, of, wrong, rounds: own, .. } in slices {
-            let is_alike = (deployment, of, own.len()) == (&first.deployment, &first.of, rounds.len());
-            ensure!(is_alike, "the reports are of different loads");
-            ensure!(seen.insert(*index), "slice {index} is there twice");
-            ensure!(*wrong == 0, "slice {index} got {wrong} wrong results");
-            rounds.iter_mut().zip(own).for_each(|(sum, round)| sum.add(round));
-        }
-        (0..first.of)
-            .find(|index| !seen.contains(index))
-            .map_or(Ok(()), |index| bail!("slice {index} is missing"))?;
-        Ok(Report { and_gates: first.and_gates, ..Report::of(&rounds) })
     }
 }
 

@@ -17,7 +17,7 @@ pub use evaluate::{Standing, evaluate};
 pub use folder::Error;
 pub use results::{Difference, Line, compare};
 pub use state_keys::check_state_keys;
-pub use tidewater::{Tidewater, UnknownRule};
+pub use tidewater::{SlicedMarket, Tidewater, UnknownRule};
 
 use bulkhead_language::interface::Interface;
 use bulkhead_primitives::{AuctionId, Party};

@@ -1,22 +1,23 @@
 use crate::{access, deployment::Compilation, files, values::seconds};
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use bulkhead_client::Admin;
 use bulkhead_harness::{
     play::{Happening, Play, PlayedRound, clients_max, play},
-    report::{Report, SliceReport},
+    report::Report,
     run::client_threads,
-    slice::{self, Slice},
+    slice::{Load, Slice, SliceReport},
 };
 use bulkhead_host::Runtime;
 use bulkhead_protocol::genesis::Cluster;
 use bulkhead_workload::Tidewater;
 use std::{fs, io::Write, path::PathBuf, sync::Arc, time::Duration};
 
-/// Play one slice of a generated load against a running cluster, and check every result
+/// Play one slice of a generated load against a running cluster
 ///
 /// Run it on each load machine with the same arguments but for --slice. The sizes are those of the whole load.
 /// The clock starts once all slices are connected, and no slice waits for the cluster from then on. The
-/// machines' clocks must agree. `bulkhead merge` adds up their reports.
+/// machines' clocks must agree. `bulkhead merge` adds up their reports and checks every result.
+/// A load of one slice is checked at once.
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
     /// lane.bh, capacity.bh, market.bh or tender.bh
@@ -82,10 +83,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
         "each slice needs an auction, a carrier and a shipper"
     );
     let rule = arguments.compilation.compile_file(&arguments.file)?;
-    let central =
-        bulkhead_language::lower(&rule.source).map_err(|_| anyhow!("the program does not compile"))?;
     let whole = Tidewater { rounds, auctions, bids, carriers, shippers, sheets, seed, equivocate: 0.0 };
-    let script = Arc::new(Slice::new(whole, rule.interface(), index, of)?);
+    let load = Load { deployment: arguments.name.clone(), source: rule.source.clone(), whole, slices: of };
+    let script = Arc::new(Slice::new(load.clone(), index)?);
 
     let cluster: Cluster = files::read_toml(&arguments.cluster)?;
     let beside = std::path::absolute(&arguments.out)?.with_file_name("");
@@ -111,20 +111,21 @@ pub fn run(arguments: Arguments) -> Result<()> {
         }),
     };
 
-    let mut report = SliceReport { deployment: arguments.name, index, of, ..SliceReport::default() };
+    let mut report = SliceReport { load, index, rounds: Vec::new() };
     let keep = |round: PlayedRound| {
         eprintln!("round {}: close to result: {}", round.round, round.figures.close_to_result.percentiles());
-        report.rounds.push(round.figures.clone());
-        report.and_gates += round.and_gates;
-        let wrong = slice::check(&central, round);
-        wrong.iter().take(3).for_each(|difference| eprintln!("{difference}"));
-        report.wrong += wrong.len() as u64;
+        report.rounds.push(script.sum_up(round));
     };
-    let played = runtime.block_on(play(setting, script, keep))?;
+    let played = runtime.block_on(play(setting, script.clone(), keep))?;
     let written = fs::write(&arguments.out, serde_json::to_string(&report)? + "\n");
     written.with_context(|| format!("cannot write {}", arguments.out.display()))?;
     runtime.block_on(played.retire())?;
-    writeln!(std::io::stdout(), "{}", Report { and_gates: report.and_gates, ..Report::of(&report.rounds) })?;
-    ensure!(report.wrong == 0, "{} results are wrong", report.wrong);
+    if of == 1 {
+        return Ok(writeln!(std::io::stdout(), "{}", SliceReport::merge(vec![report])?)?);
+    }
+    let and_gates = report.rounds.iter().map(|round| round.and_gates).sum();
+    let figures: Vec<_> = report.rounds.into_iter().map(|round| round.figures).collect();
+    writeln!(std::io::stdout(), "{}", Report { and_gates, ..Report::of(&figures) })?;
+    eprintln!("The results are not checked until `bulkhead merge` has the reports of all {of} slices.");
     Ok(())
 }

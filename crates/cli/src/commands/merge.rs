@@ -1,6 +1,6 @@
 use crate::files;
 use anyhow::{Context, Result};
-use bulkhead_harness::report::SliceReport;
+use bulkhead_harness::slice::SliceReport;
 use std::path::PathBuf;
 
 /// Add up the reports of `bulkhead load`, and print a report.json for the whole load
@@ -19,5 +19,5 @@ pub fn run(arguments: Arguments) -> Result<()> {
         parsed.with_context(|| format!("{} is not a slice's report", path.display()))
     };
     let slices = arguments.reports.iter().map(read).collect::<Result<Vec<SliceReport>>>()?;
-    crate::print_line(serde_json::to_string_pretty(&SliceReport::merge(&slices)?)?)
+    crate::print_line(serde_json::to_string_pretty(&SliceReport::merge(slices)?)?)
 }

@@ -44,8 +44,10 @@ pub(super) fn collate(
     saved: Vec<Row>,
     mut figures: Figures,
 ) -> Result<PlayedRound> {
-    let mut lines: Vec<_> = auctions.iter().map(|listing| Line::new(round, listing.auction)).collect();
-    let (mut waits, mut named, mut and_gates) = (vec![Duration::ZERO; lines.len()], BTreeSet::new(), 0);
+    let mut lines: BTreeMap<AuctionId, Line> = BTreeMap::new();
+    let mut waits: BTreeMap<AuctionId, Duration> = BTreeMap::new();
+    let mut named = BTreeSet::new();
+    let mut and_gates = 0;
     for Heard { close, results } in stages {
         let first = &results[0].published;
         and_gates += first.shards.iter().map(|cleared| cleared.and_gates).sum::<u64>();
@@ -66,18 +68,28 @@ pub(super) fn collate(
                 .iter()
                 .for_each(|it| views.entry(it.auction).or_default().push((hearing, it)));
         }
-        for (line, wait) in lines.iter_mut().zip(&mut waits) {
-            let place = || format!("auction {} of round {round}", line.auction);
-            let views = views.get(&line.auction).with_context(|| format!("{} has no result", place()))?;
-            let verdict = verdict(engine, views).with_context(place)?;
-            line.record(engine.interface(), verdict);
+        for Listing { auction, .. } in &*auctions {
+            ensure!(views.contains_key(auction), "auction {auction} of round {round} has no result");
+        }
+        for (auction, views) in views {
+            let verdict =
+                verdict(engine, &views).with_context(|| format!("auction {auction} of round {round}"))?;
+            lines
+                .entry(auction)
+                .or_insert_with(|| Line::new(round, auction))
+                .record(engine.interface(), verdict);
             named.extend(&views[0].1.named);
+            let wait = waits.entry(auction).or_default();
             *wait = views.iter().map(|(hearing, _)| hearing.at.since(*close)).fold(*wait, Duration::max);
         }
     }
-    figures.auctions = lines.len() as u64;
-    waits.into_iter().for_each(|wait| figures.close_to_result.note(wait, 1));
-    Ok(PlayedRound { round, auctions, saved, lines, named, and_gates, figures })
+    let own: Vec<Line> = auctions.iter().filter_map(|listing| lines.remove(&listing.auction)).collect();
+    figures.auctions = own.len() as u64;
+    for wait in waits.values() {
+        figures.close_to_result.note(*wait, 1);
+    }
+    let lines_elsewhere = lines.into_values().collect();
+    Ok(PlayedRound { round, auctions, saved, lines: own, lines_elsewhere, waits, named, and_gates, figures })
 }
 
 fn verdict(engine: &Engine, views: &[(&Hearing, &Opened)]) -> Result<Verdict> {

@@ -19,7 +19,7 @@ use bulkhead_client::{Admin, Event, Published};
 use bulkhead_engine::Engine;
 use bulkhead_host::Host;
 use bulkhead_language::interface::Interface;
-use bulkhead_primitives::{DeploymentId, Party, SecretKey, Time, Window};
+use bulkhead_primitives::{AuctionId, DeploymentId, Party, SecretKey, Time, Window};
 use bulkhead_protocol::{
     genesis::Cluster,
     motion::{Program, Schedule},
@@ -28,7 +28,11 @@ use bulkhead_protocol::{
 use bulkhead_workload::{Line, Listing, Row, Workload};
 use crowd::Crowd;
 use futures::{StreamExt, stream};
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 /// How many rounds may be under way at once by the clock. Only a cluster that has stalled falls this far back.
 const ROUNDS_IN_FLIGHT: usize = 8;
@@ -95,6 +99,10 @@ pub struct PlayedRound {
     pub saved: Vec<Row>,
     /// What the clients received, put together.
     pub lines: Vec<Line>,
+    /// What they received of other slices' auctions.
+    pub lines_elsewhere: Vec<Line>,
+    /// For each line of either kind, the wait of its slowest recipient.
+    pub waits: BTreeMap<AuctionId, Duration>,
     pub named: BTreeSet<Party>,
     /// Of the whole round, other slices' auctions included.
     pub and_gates: u64,

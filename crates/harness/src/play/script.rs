@@ -30,7 +30,8 @@ pub struct Round {
 
 /// The other players, for a script that is one slice of a workload.
 ///
-/// Each slice has parties and auctions of its own, and its parties get outputs only where they bid or are named.
+/// Each slice has parties and auctions of its own. Its parties may bid in any slice's auctions, and get outputs only
+/// where they bid or are named.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Company {
     /// Whether this player starts the clock. Exactly one does.

@@ -1,5 +1,9 @@
 //! Made-up traffic for Tidewater's four rules, with the distributions of `acceptance/generate.py`.
 
+mod sliced;
+
+pub use sliced::SlicedMarket;
+
 use crate::{Listing, Row, Workload};
 use bulkhead_language::interface::Interface;
 use bulkhead_primitives::{AuctionId, Party};
@@ -10,7 +14,7 @@ const WINDOW_MS: u64 = 600_000;
 const SLOTS: usize = 256;
 
 /// The default is one normal round: 2,000 auctions and 400,000 bids.
-#[derive(Debug, Clone, Copy, PartialEq)]
+#[derive(Debug, Clone, Copy, PartialEq, serde::Serialize, serde::Deserialize)]
 pub struct Tidewater {
     pub rounds: u64,
     /// In each round.
@@ -55,17 +59,23 @@ enum Kind {
     Price,
 }
 
+impl Kind {
+    fn of_inputs(interface: &Interface) -> Option<&'static [Self]> {
+        match interface.name.as_str() {
+            "lane" => Some(&[Self::LaneTerms, Self::LaneOffer]),
+            "capacity" => Some(&[Self::CapacityTerms, Self::Order]),
+            "market" => Some(&[Self::Order, Self::Order]),
+            "tender" => Some(&[Self::Price]),
+            _ => None,
+        }
+    }
+}
+
 impl Tidewater {
     /// `interface` is that of one of the four rules. The same seed gives the same workload.
     pub fn generate(&self, interface: &Interface) -> Result<Workload, UnknownRule> {
         let unknown = || UnknownRule(interface.name.clone());
-        let kinds: &[Kind] = match interface.name.as_str() {
-            "lane" => &[Kind::LaneTerms, Kind::LaneOffer],
-            "capacity" => &[Kind::CapacityTerms, Kind::Order],
-            "market" => &[Kind::Order, Kind::Order],
-            "tender" => &[Kind::Price],
-            _ => return Err(unknown()),
-        };
+        let kinds = Kind::of_inputs(interface).ok_or_else(unknown)?;
         let carrier = interface.role_named("carrier").filter(|_| kinds.len() == interface.inputs.len());
         let (carrier, shipper) =
             (carrier.ok_or_else(unknown)?, interface.role_named("shipper").unwrap_or(u8::MAX));
@@ -140,7 +150,8 @@ struct Draw<'a> {
 }
 
 impl Draw<'_> {
-    fn auction(&mut self, kinds: &[Kind], carriers: &Family, shippers: &Family) {
+    /// Lists the auction, and gives its shipper.
+    fn list<'a>(&mut self, shippers: &'a Family) -> &'a (Party, Vec<u64>) {
         let shipper = &shippers.members[shippers.draw(self.rng)];
         let parameters =
             [shipper.0.to_word(), self.miles].into_iter().take(self.workload.interface.parameters.len());
@@ -149,6 +160,11 @@ impl Draw<'_> {
             auction: self.auction,
             parameters: parameters.collect(),
         });
+        shipper
+    }
+
+    fn auction(&mut self, kinds: &[Kind], carriers: &Family, shippers: &Family) {
+        let shipper = self.list(shippers);
         match *kinds {
             [Kind::Order, Kind::Order] => {
                 self.crowd(0, Kind::Order, carriers, self.bids / 2);
