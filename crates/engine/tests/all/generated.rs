@@ -1,6 +1,6 @@
 //! The engine against the central interpreter, on random programs.
 
-use crate::{examples::engine, generator::Generator, scattered::Scattered, tournaments};
+use crate::{examples::engine, generator::Generator, scattered::Scattered, sums, tournaments};
 use bulkhead_compiler::Compiled;
 use bulkhead_engine::{Engine, Shape, rehearse_with};
 use bulkhead_primitives::Digest;
@@ -36,7 +36,7 @@ fn random_programs_give_the_central_results() {
     }
     println!("{results} results and {aborts} aborts, from (operation, on shares): {reached:?}");
     assert!(results > aborts && aborts > 100);
-    for name in "Binary Cast Declassify Equal Flatten Group Index Length Less List Loop Map Not Reduce Scan Select Sort".split(' ') {
+    for name in "Binary Cast Declassify Equal Flatten Group Index Length Less List Loop Map Not Reach Reduce Scan Select Sort".split(' ') {
         for shared in [false, true] {
             assert!(reached.get(&(name.into(), shared)) > Some(&10), "{name}, on shares: {shared}");
         }
@@ -50,7 +50,9 @@ fn random_programs_give_the_central_results() {
 fn the_version_fixes_which_gate_takes_which_triple() {
     let generated = (0..30).map(|seed| Engine::new(Arc::new(Generator::program(seed))));
     let merging = engine(&tournaments::program("some.smallest(3, |offer| offer.price)"), false);
-    let fingerprints = (0..).zip(generated.chain([merging])).flat_map(|(seed, engine)| {
+    let arithmetic = "(rows.key_reaching(some.count(), |row| row.key, |row| row.loads) / wanted, some.last())";
+    let arithmetic = engine(&sums::program(arithmetic), false);
+    let fingerprints = (0..).zip(generated.chain([merging, arithmetic.clone(), arithmetic])).flat_map(|(seed, engine)| {
         let workload = Arbitrary { auctions: 20, seed, ..Arbitrary::default() }.generate(engine.interface());
         let engine = if seed % 2 == 0 { engine.with_shape(Shape::wide(50_000, 2)) } else { engine };
         let joints = rehearse_with(&engine, &workload, Scattered::new, Scattered::unmask).unwrap().joints;

@@ -192,10 +192,12 @@ impl Generator {
             return self.arithmetic();
         };
         let (ty, flat) = (self.ty(some_list), self.ty(some_list).depth == 1);
-        match self.rng.random_range(0..14) {
+        match self.rng.random_range(0..16) {
             0 | 1 if ty.depth < 3 => drop(self.map(&[some_list], |generator, _| generator.some_work())),
             2 | 3 if flat => self.accumulate(some_list),
             13 if flat => self.choose(some_list),
+            14 if flat => self.total(some_list),
+            15 if flat => self.reach(some_list),
             4 => self.repeat(some_list),
             5 | 6 if flat => self.arrange(some_list),
             7 => {
@@ -283,6 +285,31 @@ impl Generator {
         let results =
             (0..3).map(|_| self.variable(if scan { list(ty) } else { ty }, mechanism(secret))).collect();
         self.push(if scan { Op::Scan { lists, body } } else { Op::Reduce { lists, body } }, results);
+    }
+
+    /// Two columns that are only added, or only joined bit by bit.
+    fn total(&mut self, var: Var) {
+        let ty = scalar(*SCALARS[1..].choose(&mut self.rng).unwrap());
+        let secret = self.rng.random_bool(0.8);
+        let operators = *[[Add, Add], [Add, Add], [Or, And], [Add, Or]].choose(&mut self.rng).unwrap();
+        let lists = self.companions(var, ty.scalar, secret);
+        let body = self.block(&[(ty, secret); 4], |generator, rows| {
+            let combine = |column: usize| Op::Binary(operators[column], rows[column], rows[column + 2]);
+            (0..2).map(|column| generator.pure(combine(column), ty)).collect()
+        });
+        let scan = self.rng.random_bool(0.3);
+        let results = (0..2).map(|_| self.variable(if scan { list(ty) } else { ty }, mechanism(secret))).collect();
+        self.push(if scan { Op::Scan { lists, body } } else { Op::Reduce { lists, body } }, results);
+    }
+
+    /// Its amounts and its target are of any types, so some are negative and many totals outgrow them.
+    fn reach(&mut self, var: Var) {
+        let secret = self.rng.random_bool(0.7);
+        let [amount, target] = [(); 2].map(|()| *SCALARS[1..].choose(&mut self.rng).unwrap());
+        let keys = self.companions(var, SCALARS[3], secret)[0];
+        let amounts = self.companions(var, amount, secret)[0];
+        let wanted = self.operand(target, secret);
+        self.pure(Op::Reach { keys, amounts, wanted }, scalar(SCALARS[3]));
     }
 
     /// The first row with the lowest key, in an order that captures.

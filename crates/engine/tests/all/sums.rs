@@ -4,7 +4,7 @@ use crate::{examples::engine, scattered::Scattered};
 use bulkhead_engine::{Shape, rehearse, rehearse_with};
 use bulkhead_workload::{Arbitrary, compare, evaluate};
 
-fn program(answer: &str) -> String {
+pub fn program(answer: &str) -> String {
     format!(
         "committee 7 tolerating 2;
         family Carrier;
@@ -110,15 +110,20 @@ fn nor_does_it_when_amounts_are_negative_or_outgrow_their_type() {
     agrees_in_every_shape("rows.key_reaching(100 as u7, |row| row.loads, |row| row.key)");
 }
 
+/// Beside each, the exchanges that it may take with ANDs of two inputs, and with wide gates.
 #[test]
-fn a_slow_network_gets_sums_and_searches_in_fewer_exchanges() {
+fn a_slow_network_gets_sums_and_searches_in_few_exchanges() {
     for (answer, most) in [
-        ("rows.sum_by(|row| row.key as u32 * 0x10001)", 20),
-        ("rows.key_reaching(wanted, |row| row.key, |row| row.loads)", 40),
+        ("rows.sum_by(|row| row.key as u32 * 0x10001)", [13, 11]),
+        ("rows.key_reaching(wanted, |row| row.key, |row| row.loads)", [32, 23]),
+        ("rows.any(|row| row.luck == 0)", [10, 5]),
+        ("some.last().map(|row| row.key)", [11, 6]),
     ] {
-        let engine = engine(&program(answer), false).with_shape(Shape::SHALLOW);
-        let plan = Arbitrary { rounds: 1, auctions: 12, members: 9, slots: 9, ..Arbitrary::default() };
-        let exchanges = rehearse(&engine, &plan.generate(engine.interface())).unwrap().joints[0].exchanges;
-        assert!(exchanges <= most, "{answer}: {exchanges}");
+        for (shape, most) in [Shape::SHALLOW, Shape::WIDEST].into_iter().zip(most) {
+            let engine = engine(&program(answer), false).with_shape(shape);
+            let plan = Arbitrary { rounds: 1, auctions: 4, members: 40, slots: 9, ..Arbitrary::default() };
+            let exchanges = rehearse(&engine, &plan.generate(engine.interface())).unwrap().joints[0].exchanges;
+            assert!(exchanges <= most, "{answer}, {shape:?}: {exchanges}");
+        }
     }
 }
