@@ -38,5 +38,6 @@ taken before the engine remembered its trees (see 20).
 
 It is deeper in a normal round, since each of 32 bits waits for a whole sum. At 60 ms either form takes over 20 s,
 and we have no form of these two rules that is quick there.
+(Later the search moved into the engine, and became four times shallower: see [138](138-sums-and-searches-in-fewer-exchanges.md).)
 
 The sorting forms are in `experiments/sorting/`. A test holds the two forms to the same results.
