@@ -54,6 +54,15 @@ Over all eight batches of one round, `capacity` took 212 to 216 and `market` 203
 take 332 and 320, and with a second's delay 153 and 146. On the default network the digit stays one bit, and both got
 cheaper: `capacity` from 859 exchanges and 410M ANDs to 734 and 388M, and `market` from 818 and 398M to 696 and 376M.
 
+Then an exchange was priced twice as high for all rules, since streams overlap their bytes with each other's waiting. The
+search went to four bits: `capacity` took 158 exchanges, but 2,478M products and 1,799M opened bits in a round, which alone
+keep the link busy for 5.4 s. Pricing products at a whole opened bit did not bring most batches back to three. So sums and searches
+do without that discount. **As it stands, `capacity` takes 196 exchanges, 1,913M products and 1,230M opened bits, and `market`
+203, 1,939M and 1,232M.** Which of the two forms is quicker on real machines has not been measured.
+
+Before that change, one real round of `capacity` at 60 ms with two operators dead agreed with the oracle, in 216 exchanges and
+1,517M products. The machine was too busy for its time to mean anything.
+
 ## Wrong guesses
 
 - By the prices alone, the default network got wider digits too: 447 exchanges, but 511M ANDs and half as much

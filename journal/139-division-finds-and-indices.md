@@ -23,7 +23,7 @@ On the default network `rate_index` also fell from 811M ANDs to 266M, and `hhi_s
 194M to 207M, for 167 exchanges in place of 354: it divides once in an auction, so wider digits pay even there.
 
 **`any`, `all`, `first` and `last`** take groups of up to seven rows. Repeating a row changes none of them, so short groups
-need no special case. In one test `any` takes 5 exchanges where pairs take 10, and `last` 6 where they take 11.
+need no special case. In one test `any` took 5 exchanges where pairs took 10, and `last` 6 where they took 11.
 With 7:3 counters this took `dock_slots` from 814 to 693, and `rebate` from 38 to 34.
 
 **A secret index** halved its list with each bit. Where it pays, every row now compares its place with the index, and the

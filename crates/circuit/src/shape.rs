@@ -45,10 +45,14 @@ impl Shape {
         self.wide
     }
 
-    /// For work that is done for every row many times over, and so could drain any pool of prepared products.
-    /// At half this price a search takes twice the products, for a tenth fewer exchanges.
+    /// For work that is done for every row many times over. It could drain any pool of prepared products, and it
+    /// keeps the link so busy that one stream's bits cannot hide behind another's waiting.
+    /// By the usual prices a search takes two thirds more products and half as many more bits, for a quarter fewer exchanges.
     pub fn thrifty(self) -> Self {
-        Self { product: self.product.max(Self::OPENED_BIT / 4), ..self }
+        if !self.wide {
+            return self;
+        }
+        Self::wide(self.exchange / 2, self.product.max(Self::OPENED_BIT / 4))
     }
 
     /// Of so many gates.

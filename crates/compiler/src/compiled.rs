@@ -79,7 +79,7 @@ pub struct Compiled {
 
 impl Compiled {
     /// Rises whenever one compiled program would come to be run differently.
-    pub const VERSION: u32 = 14;
+    pub const VERSION: u32 = 15;
 
     /// The program's name. Nodes that agree on it agree on every message that the program makes them send.
     pub fn hash(&self) -> Digest {

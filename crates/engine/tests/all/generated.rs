@@ -50,14 +50,17 @@ fn random_programs_give_the_central_results() {
 fn the_version_fixes_which_gate_takes_which_triple() {
     let generated = (0..30).map(|seed| Engine::new(Arc::new(Generator::program(seed))));
     let merging = engine(&tournaments::program("some.smallest(3, |offer| offer.price)"), false);
-    let arithmetic = "(rows.key_reaching(some.count(), |row| row.key, |row| row.loads) / wanted, some.last())";
+    let arithmetic =
+        "(rows.key_reaching(some.count(), |row| row.key, |row| row.loads) / wanted, some.last())";
     let arithmetic = engine(&sums::program(arithmetic), false);
-    let fingerprints = (0..).zip(generated.chain([merging, arithmetic.clone(), arithmetic])).flat_map(|(seed, engine)| {
-        let workload = Arbitrary { auctions: 20, seed, ..Arbitrary::default() }.generate(engine.interface());
-        let engine = if seed % 2 == 0 { engine.with_shape(Shape::wide(50_000, 2)) } else { engine };
-        let joints = rehearse_with(&engine, &workload, Scattered::new, Scattered::unmask).unwrap().joints;
-        joints.into_iter().map(|joint| (joint.fingerprint, joint.transcript))
-    });
+    let fingerprints =
+        (0..).zip(generated.chain([merging, arithmetic.clone(), arithmetic])).flat_map(|(seed, engine)| {
+            let workload =
+                Arbitrary { auctions: 20, seed, ..Arbitrary::default() }.generate(engine.interface());
+            let engine = if seed % 2 == 0 { engine.with_shape(Shape::wide(50_000, 2)) } else { engine };
+            let joints = rehearse_with(&engine, &workload, Scattered::new, Scattered::unmask).unwrap().joints;
+            joints.into_iter().map(|joint| (joint.fingerprint, joint.transcript))
+        });
     let fingerprint = Digest::of("programs", &fingerprints.collect::<Vec<_>>());
-    assert_eq!((Compiled::VERSION, &fingerprint.to_string()[..16]), (14, "d8cbacf62fe20fec"));
+    assert_eq!((Compiled::VERSION, &fingerprint.to_string()[..16]), (15, "1ebf5fb64bff2205"));
 }

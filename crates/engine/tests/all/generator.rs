@@ -298,7 +298,8 @@ impl Generator {
             (0..2).map(|column| generator.pure(combine(column), ty)).collect()
         });
         let scan = self.rng.random_bool(0.3);
-        let results = (0..2).map(|_| self.variable(if scan { list(ty) } else { ty }, mechanism(secret))).collect();
+        let results =
+            (0..2).map(|_| self.variable(if scan { list(ty) } else { ty }, mechanism(secret))).collect();
         self.push(if scan { Op::Scan { lists, body } } else { Op::Reduce { lists, body } }, results);
     }
 

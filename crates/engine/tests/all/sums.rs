@@ -117,12 +117,13 @@ fn a_slow_network_gets_sums_and_searches_in_few_exchanges() {
         ("rows.sum_by(|row| row.key as u32 * 0x10001)", [13, 11]),
         ("rows.key_reaching(wanted, |row| row.key, |row| row.loads)", [32, 23]),
         ("rows.any(|row| row.luck == 0)", [10, 5]),
-        ("some.last().map(|row| row.key)", [11, 6]),
+        ("some.last().map(|row| row.key)", [11, 7]),
     ] {
         for (shape, most) in [Shape::SHALLOW, Shape::WIDEST].into_iter().zip(most) {
             let engine = engine(&program(answer), false).with_shape(shape);
             let plan = Arbitrary { rounds: 1, auctions: 4, members: 40, slots: 9, ..Arbitrary::default() };
-            let exchanges = rehearse(&engine, &plan.generate(engine.interface())).unwrap().joints[0].exchanges;
+            let exchanges =
+                rehearse(&engine, &plan.generate(engine.interface())).unwrap().joints[0].exchanges;
             assert!(exchanges <= most, "{answer}, {shape:?}: {exchanges}");
         }
     }
