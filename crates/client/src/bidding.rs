@@ -253,21 +253,23 @@ impl Setting {
         Ok(Draft { row: Row { bid, value, prepared, orders: vec![index] }, needs_version: version.is_none() })
     }
 
-    fn sign(&self, drafts: Vec<Draft>, register: &mut Register) -> Result<Signing, Error> {
+    fn sign(&self, mut drafts: Vec<Draft>, register: &mut Register) -> Result<Signing, Error> {
         let mut signing = Signing::default();
-        let mut rows: BTreeMap<(AuctionId, u8, u8), Vec<Row>> = BTreeMap::new();
-        for draft in drafts {
-            let Bid { auction, input, slot, .. } = draft.row.bid;
-            let neighbours = rows.entry((auction, input, slot)).or_insert_with(|| Vec::with_capacity(1));
-            self.take(draft, neighbours, register, &mut signing)?;
-        }
+        let place_of = |draft: &Draft| (draft.row.bid.auction, draft.row.bid.input, draft.row.bid.slot);
+        // The sort is stable, so of two orders for one place the later gets the higher version.
+        drafts.sort_by_cached_key(place_of);
+        let mut drafts = drafts.into_iter().peekable();
 
-        // Two bids with one place and version cannot share a sheet, so the second goes on another pile.
         let mut piles: BTreeMap<(u16, usize), Vec<Row>> = BTreeMap::new();
-        for mut place in rows.into_values() {
-            place.sort_by_key(|row| row.bid.version);
+        let mut neighbours = Vec::new();
+        while let Some(place) = drafts.peek().map(place_of) {
+            while let Some(draft) = drafts.next_if(|draft| place_of(draft) == place) {
+                self.take(draft, &mut neighbours, register, &mut signing)?;
+            }
+            // Two bids with one place and version cannot share a sheet, so the second goes on another pile.
+            neighbours.sort_by_key(|row| row.bid.version);
             let (mut previous, mut pile) = (None, 0);
-            for row in place {
+            for row in neighbours.drain(..) {
                 pile = if previous.replace(row.bid.version) == Some(row.bid.version) { pile + 1 } else { 0 };
                 piles.entry((self.client.program().shard_of(row.bid.auction), pile)).or_default().push(row);
             }

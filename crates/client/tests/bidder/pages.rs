@@ -100,13 +100,14 @@ fn one_huge_auction_comes_in_pieces_though_two_operators_spoil_theirs() {
 }
 
 /// The time from the first answer to the last result, and how many pages came. Two of the shipper's three senders sign
-/// and answer first, but send no results.
+/// and answer first, but send no results. The third answers last.
 async fn delivery_despite_two_liars(exchange: &Exchange) -> (Duration, usize) {
     let is_sender =
         |operator: &OperatorId| page::is_sender(*operator, SHIPPER, WINDOW.shard(0), Committee::Seven);
     let liars: Vec<_> = Committee::Seven.operators().filter(is_sender).take(2).collect();
     for operator in Committee::Seven.operators().filter(|operator| !liars.contains(operator)) {
-        let weather = Weather { delay: Duration::from_millis(5)..Duration::from_millis(6), ..Weather::CALM };
+        let delay = Duration::from_millis(if is_sender(&operator) { 30 } else { 5 });
+        let weather = Weather { delay: delay..delay + Duration::from_millis(1), ..Weather::CALM };
         (1..3).for_each(|number| exchange.node(operator.0, number).set_weather(Some(weather.clone())));
     }
     let world = exchange.world.clone();

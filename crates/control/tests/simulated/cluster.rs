@@ -135,6 +135,12 @@ impl Cluster {
         read(&self.told.lock()[&worker_address(operator, worker)].lock())
     }
 
+    pub fn set_conduct(&self, operators: &[u8], conduct: stand_in::Conduct) {
+        for &operator in operators {
+            self.told.lock()[&worker_address(operator, 0)].lock().conduct = conduct;
+        }
+    }
+
     pub async fn pass(&self, seconds: u64) {
         self.world.sleep(Duration::from_secs(seconds)).await;
     }

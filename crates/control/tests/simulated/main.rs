@@ -3,6 +3,7 @@
 
 mod cluster;
 mod coming_back;
+mod early_heads;
 mod replaced;
 mod seeds;
 mod stand_in;

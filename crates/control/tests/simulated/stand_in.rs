@@ -26,7 +26,20 @@ pub struct Told {
     pub routes: BTreeMap<OperatorId, Vec<String>>,
     pub routes_told: usize,
     pub heads: BTreeMap<Window, Head>,
+    /// The heads that its own control node has signed.
+    pub attested: BTreeMap<Window, Head>,
+    pub conduct: Conduct,
     closed: Option<Window>,
+}
+
+/// What it reports of an agreed window.
+#[derive(Default, Clone, Copy)]
+pub enum Conduct {
+    #[default]
+    Certifies,
+    Computes,
+    Miscomputes,
+    Nothing,
 }
 
 pub async fn run(host: Host, me: OperatorId, address: String, told: Arc<Mutex<Told>>) {
@@ -76,7 +89,10 @@ impl Told {
                 assert!(publication.is_covered());
                 self.heads.insert(publication.head.statement.window, publication.head.statement);
             }
-            Feed::Tick | Feed::Attested(_) => {}
+            Feed::Attested(attestation) => {
+                self.attested.insert(attestation.head.statement.window, attestation.head.statement);
+            }
+            Feed::Tick => {}
         }
     }
 
@@ -100,7 +116,14 @@ impl Told {
             for window in deployment.windows().filter(|window| *window >= from) {
                 let shard = window.shard(index);
                 if deployment.stand(window) == Stand::Agreed {
-                    send(Report::Cleared(cleared(ledger, shard)));
+                    let certificate = cleared(ledger, shard);
+                    let wrong = Cleared { results: Digest::ZERO, ..certificate.statement.clone() };
+                    send(match self.conduct {
+                        Conduct::Certifies => Report::Cleared(certificate),
+                        Conduct::Computes => Report::Computed(certificate.statement),
+                        Conduct::Miscomputes => Report::Computed(wrong),
+                        Conduct::Nothing => continue,
+                    });
                 } else if Some(window) <= self.closed
                     && ledger.seals(shard).iter().all(|seal| seal.signer != me)
                 {

@@ -27,6 +27,7 @@ use std::{
 };
 use tokio::sync::Semaphore;
 
+const ROWS_A_TASK: usize = 2048;
 const CONNECTING_AT_ONCE: usize = 256;
 /// More visitors at once would only queue for the processor.
 const TURNS_MAX: usize = 256;
@@ -349,19 +350,8 @@ async fn submit(
 ) -> Result<Submitted> {
     let visit = member.visit().await?;
     let client = &visit.client;
-    let interface = play.interface();
-    let order = |row: &Row| Order {
-        auction: row.auction,
-        input: row.input as u8,
-        slot: row.slot,
-        version: Some(row.version),
-        value: row
-            .words
-            .as_ref()
-            .map(|words| interface.words_to_json(&interface.inputs[row.input].shape, words)),
-    };
     let tickets = loop {
-        match client.submit(window, rows.iter().map(order).collect()).await {
+        match client.submit(window, orders(&play, &rows).await).await {
             Err(Error::Orders(complaints)) => {
                 for (place, reason) in complaints.into_iter().rev() {
                     play.tell(Happening::Rejected { row: rows.remove(place), reason });
@@ -374,6 +364,27 @@ async fn submit(
         .iter()
         .for_each(|it| play.tell(Happening::Placed { party: client.party(), sheet: it.sheet, due }));
     Ok(Submitted { visit, rows, tickets, due })
+}
+
+/// Many rows are turned into JSON on several threads, since that time counts in the wait for their receipts.
+async fn orders(play: &Arc<Play>, rows: &[Row]) -> Vec<Order> {
+    if rows.len() <= ROWS_A_TASK {
+        return rows.iter().map(|row| order(play, row)).collect();
+    }
+    let mut tasks = Vec::new();
+    for some in rows.chunks(ROWS_A_TASK) {
+        let shared = play.clone();
+        let some = some.to_vec();
+        tasks.push(play.host.compute(move || some.iter().map(|row| order(&shared, row)).collect::<Vec<_>>()));
+    }
+    join_all(tasks).await.into_iter().flatten().collect()
+}
+
+fn order(play: &Play, row: &Row) -> Order {
+    let interface = play.interface();
+    let shape = &interface.inputs[row.input].shape;
+    let value = row.words.as_ref().map(|words| interface.words_to_json(shape, words));
+    Order { auction: row.auction, input: row.input as u8, slot: row.slot, version: Some(row.version), value }
 }
 
 /// What became of the rows of one moment.
