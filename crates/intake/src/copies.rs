@@ -204,8 +204,7 @@ impl Copies {
         self.books.iter_mut().for_each(|(book, copy)| copy.journal(*book, commit));
     }
 
-    pub fn tick(&mut self, commit: &mut Commit) {
-        self.journal(commit);
+    pub fn tick(&mut self) {
         for copy in self.books.values_mut() {
             (copy.overdue, copy.due) = (copy.due, copy.ids.len());
         }
@@ -397,6 +396,9 @@ impl Intake {
                 requests.push((book.author, Message::WantPage { book, start: copy.ids.len() as u32 }));
             }
             let Some(ids) = copy.missing(is_urgent, &self.store, self.ticks) else { continue };
+            if !is_urgent {
+                tracing::info!(path = "fetch-early", sheets = ids.len(), "no bidder has sent us these");
+            }
             for source in everyone.clone().filter(|&peer| copy.logged || peer == book.author) {
                 let asked_for = &mut peers.entry(source).or_default().asked_for;
                 if asked_for.len() > MAX_LEAD_IDS {

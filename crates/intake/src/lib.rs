@@ -20,12 +20,14 @@
 //!   syncs if there were any, and hands it back to [`Intake::committed`].
 //!
 //! Whatever promises that something is on disk rides on a [`Commit`], so it cannot get ahead of the sync.
+//! [`Intake::pace`] says how long the driver may let sheets gather, and how often it ticks (`pace.rs`).
 
 mod assembly;
 mod copies;
 mod late;
 mod messages;
 mod outage;
+mod pace;
 mod quota;
 mod receipts;
 mod recovery;
@@ -36,6 +38,7 @@ mod tests;
 
 pub use messages::{BookName, Message, Report};
 pub use outage::{Heartbeat, SILENCE_MAX, Testimony};
+pub use pace::Pace;
 pub use recovery::Start;
 pub use sealing::AgreedSet;
 
@@ -61,7 +64,7 @@ use sealing::Sealing;
 use std::{mem, time::Duration};
 use store::{Book, Store};
 
-/// How often the driver calls [`Intake::tick`].
+/// How often the driver calls [`Intake::tick`], unless the close is far off. See [`Pace::tick`].
 pub const TICK: Duration = Duration::from_millis(100);
 /// How many ticks pass before something unanswered is sent again.
 const RETRY_TICKS: u64 = 3;
@@ -125,6 +128,8 @@ pub struct Intake {
     /// Recovery ended on nothing better than the grace period.
     took_grace: bool,
     next_commit: Commit,
+    /// Whether the copies have shared a commit with our book since the last tick.
+    has_journaled_copies: bool,
     effects: Vec<Effect>,
     ticks: u64,
     /// How many of those the window has stood still for. See `quota.rs`.
@@ -153,6 +158,7 @@ impl Intake {
             recovery: Recovery::after(start),
             took_grace: false,
             next_commit: Commit::default(),
+            has_journaled_copies: false,
             effects: Vec::new(),
             ticks: 0,
             stalled_ticks: 0,
@@ -232,7 +238,10 @@ impl Intake {
             self.stalled_ticks += 1;
         }
         self.announce_book(ledger);
-        self.copies.tick(&mut self.next_commit);
+        if !mem::take(&mut self.has_journaled_copies) {
+            self.copies.journal(&mut self.next_commit);
+        }
+        self.copies.tick();
         self.tick_outages(ledger);
         if self.ticks.is_multiple_of(RETRY_TICKS) {
             self.press_seal(ledger);
@@ -247,6 +256,11 @@ impl Intake {
 
     /// The next group commit, if anything waits for one. One at a time.
     pub fn commit(&mut self) -> Option<Commit> {
+        // While our book grows, the copies share its flushes. A hold never rests on this: it journals its own copy.
+        if self.book.journaled < self.book.len() && self.pace() != Pace::Prompt {
+            self.copies.journal(&mut self.next_commit);
+            self.has_journaled_copies = true;
+        }
         let Self { book, next_commit: commit, .. } = self;
         if book.journaled < book.len() {
             commit.write(&Record::Book(book.places[book.journaled..].to_vec()));

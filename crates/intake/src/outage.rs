@@ -62,9 +62,9 @@ pub enum Testimony {
 
 #[derive(Default)]
 pub(crate) struct Outages {
-    now: Time,
+    pub now: Time,
     /// The window's close in the ledger that we last saw.
-    close: Time,
+    pub close: Time,
     /// Whether the driver lets the clock close the window.
     is_clock_armed: bool,
     /// Each peer's last heartbeat, and when it came.
@@ -84,6 +84,10 @@ pub(crate) struct Outages {
 }
 
 impl Outages {
+    pub fn has_heard_heartbeat(&self) -> bool {
+        !self.heard.is_empty()
+    }
+
     /// What the peers have said of our close since we have been in touch again.
     fn fresh_answers(&self) -> impl Iterator<Item = &Testimony> {
         let is_fresh_answer = |heartbeat: &&Heartbeat| {

@@ -72,7 +72,7 @@ impl Intake {
         self.give_verdicts(ledger);
     }
 
-    fn is_receipting(&self) -> bool {
+    pub(crate) fn is_receipting(&self) -> bool {
         self.recovery.is_none() && !self.sealing.closed && !self.outages.is_suspended
     }
 

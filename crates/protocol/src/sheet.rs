@@ -216,6 +216,10 @@ pub struct InspectedSheet {
 }
 
 impl InspectedSheet {
+    pub fn weight_bytes(&self) -> u64 {
+        self.facts.sheet.weight_bytes()
+    }
+
     pub fn id(&self) -> SheetId {
         self.facts.id
     }

@@ -1,8 +1,8 @@
 //! Checking sheets' signatures, in batches and away from the desk.
 //!
 //! Parties take turns to fill a batch, so one with a long queue delays only itself. A sheet that comes alone
-//! is checked at once. In a rush, sheets gather for a moment first, and then share one check, one sync and one
-//! signature.
+//! is checked at once. Those that follow it gather for an interval, which the intake's pace sets, and then share one
+//! check, one sync and one signature. The interval is over early once there is enough to be worth all that.
 
 use crate::gateway::Room;
 use bulkhead_host::{Host, Task, backend::Sleep};
@@ -22,6 +22,10 @@ const BACKLOG_BATCH_SHEETS: usize = 256;
 const BATCHES_AT_ONCE: usize = 3;
 /// The least time from one batch to the next, unless that one is full.
 const GATHERING: Duration = Duration::from_millis(4);
+/// So many waiting sheets end the interval. More would count as a backlog.
+const INTERVAL_SHEETS: usize = BATCHES_AT_ONCE * BATCH_SHEETS;
+/// Sheets of this weight end it too.
+const INTERVAL_BYTES: u64 = 256 << 10;
 
 pub struct Checks {
     host: Host,
@@ -30,6 +34,11 @@ pub struct Checks {
     turns: VecDeque<Party>,
     running: FuturesUnordered<Task<Checked>>,
     gathering: Option<Sleep>,
+    interval: Duration,
+    /// Runs from the last batch that left no sheet waiting.
+    interval_timer: Option<Sleep>,
+    /// The party that had the last batch to itself.
+    lone_party: Option<Party>,
 }
 
 #[derive(Default)]
@@ -46,7 +55,18 @@ impl Checks {
             turns: VecDeque::new(),
             running: FuturesUnordered::new(),
             gathering: None,
+            interval: Duration::ZERO,
+            interval_timer: None,
+            lone_party: None,
         }
+    }
+
+    /// A shorter interval ends the one that is running.
+    pub fn set_interval(&mut self, interval: Duration) {
+        if interval < self.interval {
+            self.interval_timer = None;
+        }
+        self.interval = interval;
     }
 
     /// The room is given back once the last of the sheets is in a batch.
@@ -67,12 +87,39 @@ impl Checks {
             if self.gathering.is_some() && self.waiting() < BATCH_SHEETS {
                 return;
             }
-            let size = (self.waiting() / BATCHES_AT_ONCE).clamp(BATCH_SHEETS, BACKLOG_BATCH_SHEETS);
+            if self.interval_timer.is_some() && self.is_worth_waiting() {
+                return;
+            }
+            // One interval's sheets stay together, since each batch may cost a flush.
+            let least = if self.interval.is_zero() { BATCH_SHEETS } else { INTERVAL_SHEETS };
+            let size = (self.waiting() / BATCHES_AT_ONCE).clamp(least, BACKLOG_BATCH_SHEETS);
+            self.lone_party = self.only_waiting_party();
             let batch: Vec<_> = std::iter::from_fn(|| self.take_turn()).take(size).collect();
             let host = self.host.clone();
             self.running.push(self.host.spawn(async move { check(batch, &host) }));
             self.gathering = Some(self.host.sleep(GATHERING));
+            // A sheet that this batch had no room for must not wait for a second interval.
+            self.interval_timer = None;
+            if self.turns.is_empty() && !self.interval.is_zero() {
+                self.interval_timer = Some(self.host.sleep(self.interval));
+            }
         }
+    }
+
+    fn is_worth_waiting(&self) -> bool {
+        // A bidder who is alone may be waiting for each receipt before it sends the next sheet.
+        if self.lone_party.is_some() && self.lone_party == self.only_waiting_party() {
+            return false;
+        }
+        if self.waiting() >= INTERVAL_SHEETS {
+            return false;
+        }
+        let bytes: u64 = self.queues.values().flatten().map(|(sheet, _)| sheet.weight_bytes()).sum();
+        bytes < INTERVAL_BYTES
+    }
+
+    fn only_waiting_party(&self) -> Option<Party> {
+        if self.turns.len() == 1 { self.turns.front().copied() } else { None }
     }
 
     pub fn has_backlog(&self) -> bool {
@@ -119,6 +166,10 @@ impl Checks {
                 Some(checked) = self.running.next() => break checked,
                 Some(()) = OptionFuture::from(self.gathering.as_mut()) => {
                     self.gathering = None;
+                    self.start();
+                }
+                Some(()) = OptionFuture::from(self.interval_timer.as_mut()) => {
+                    self.interval_timer = None;
                     self.start();
                 }
                 else => std::future::pending().await,

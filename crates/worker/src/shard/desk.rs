@@ -1,7 +1,8 @@
 //! Driving one window's [`Intake`]: its journal, its timer, its mail and its effects.
 //!
 //! The desk waits for nothing but its next event. Signatures are checked elsewhere, and while one group commit
-//! is being synced the next one fills, so the groups grow with the load.
+//! is being synced the next one fills, so the groups grow with the load. Far from the close, sheets also gather for an
+//! interval before they are checked (`checks`). Nothing else does: what the intake wants committed is committed at once.
 
 use super::{checks::Checks, window::Live};
 use crate::{
@@ -11,7 +12,7 @@ use crate::{
     wire::Note,
 };
 use bulkhead_host::{DiskError, Journal, Rng};
-use bulkhead_intake::{AgreedSet, Commit, Effect, Intake, Message, Seat, Start, TICK};
+use bulkhead_intake::{AgreedSet, Commit, Effect, Intake, Message, Seat, Start};
 use bulkhead_primitives::{OperatorId, Party};
 use bulkhead_protocol::{
     bidder::Reply,
@@ -83,8 +84,16 @@ pub async fn run(
 ) -> Result<(), Error> {
     let worker = live.post.worker.clone();
     let mut clerk = Clerk::open(live, seat, start, records, to_table).await?;
-    let (mut pen, mut tick) = (Pen::Idle(journal), worker.host.sleep(TICK));
+    let mut pen = Pen::Idle(journal);
+    let mut tick_period = clerk.intake.pace().tick();
+    let mut tick = worker.host.sleep(tick_period);
     loop {
+        let pace = clerk.intake.pace();
+        clerk.checks.set_interval(pace.interval());
+        if pace.tick() < tick_period {
+            tick_period = pace.tick();
+            tick = worker.host.sleep(tick_period);
+        }
         pen = match pen {
             Pen::Idle(journal) if clerk.finished => return Ok(journal.destroy().await?),
             Pen::Idle(journal) => clerk.commit(journal),
@@ -106,7 +115,8 @@ pub async fn run(
                 clerk.intake.committed(commit, &clerk.view.ledger);
             }
             () = &mut tick => {
-                tick = worker.host.sleep(TICK);
+                tick_period = pace.tick();
+                tick = worker.host.sleep(tick_period);
                 clerk.look_at_ledger();
                 if clerk.checks.has_backlog() {
                     clerk.intake.note_backlog();
@@ -139,6 +149,7 @@ impl Clerk {
         let intake = host.compute(move || Intake::open(seat, start, &records, &known.ledger)).await;
         let mut intake = intake.map_err(|error| DiskError { journal, reason: error.to_string() })?;
         let memory_bytes = live.post.worker.config.memory_bytes;
+        intake.set_time(host.now(), &view.ledger);
         intake.limit_memory(memory_bytes - CLEARING_BYTES.min(memory_bytes / 2));
         Ok(Self {
             live,

@@ -15,7 +15,8 @@ use std::time::Duration;
 
 const CARRIER: Party = Party { number: 77, role: 0 };
 
-struct Caller<'a> {
+pub struct Caller<'a> {
+    pub party: Party,
     site: &'a Site,
     genesis: Digest,
     link: Link,
@@ -28,7 +29,8 @@ impl<'a> Caller<'a> {
             Limits { kind: LinkKind::Bidder, frame_bytes: 1 << 24, queue_bytes: 1 << 24 },
         );
         let link = site.world.host().connect(&contact.gateways[0], key, &contact.key, limits).await.unwrap();
-        let mut caller = Self { site, genesis: site.admin.genesis().await.statement.id(), link };
+        let mut caller =
+            Self { party: CARRIER, site, genesis: site.admin.genesis().await.statement.id(), link };
         let reply = caller.ask(Request::Hello { deployment: "rule".into() }).await.unwrap();
         (caller, reply)
     }
@@ -36,19 +38,24 @@ impl<'a> Caller<'a> {
     /// Admits a carrier, whose quota is three sheets, and connects it to every operator.
     async fn admitted(site: &'a Site) -> Vec<Self> {
         site.at(0, -3500).await;
-        let bidder = Bidder {
-            party: CARRIER,
-            key: bidder_key(CARRIER).public().clone(),
-            quota_bytes: 3 * bulkhead_protocol::sheet::memory_bytes(1, 0),
-            slots: 256,
-        };
-        site.admin.change(Change::Admit { deployment: 0, bidders: vec![bidder] }).await.unwrap();
-        site.world.sleep(Duration::from_millis(100)).await;
-        let connect = async |operator| Self::connect(site, operator, &bidder_key(CARRIER)).await.0;
-        futures::future::join_all((0..7).map(connect)).await
+        Self::admit(site, &[CARRIER], 3 * bulkhead_protocol::sheet::memory_bytes(1, 0)).await;
+        futures::future::join_all((0..7).map(|operator| Self::of(site, operator, CARRIER))).await
     }
 
-    async fn ask(&mut self, request: Request) -> Option<Reply> {
+    pub async fn admit(site: &Site, parties: &[Party], quota_bytes: u64) {
+        let bidder =
+            |&party| Bidder { party, key: bidder_key(party).public().clone(), quota_bytes, slots: 256 };
+        let bidders = parties.iter().map(bidder).collect();
+        site.admin.change(Change::Admit { deployment: 0, bidders }).await.unwrap();
+        site.world.sleep(Duration::from_millis(100)).await;
+    }
+
+    pub async fn of(site: &'a Site, operator: usize, party: Party) -> Self {
+        let (caller, _greeting) = Self::connect(site, operator, &bidder_key(party)).await;
+        Self { party, ..caller }
+    }
+
+    pub async fn ask(&mut self, request: Request) -> Option<Reply> {
         self.link.sender.send(codec::encode(&request));
         self.reply().await
     }
@@ -66,22 +73,22 @@ impl<'a> Caller<'a> {
     }
 
     /// The withdrawal of an offer that was never made, which changes no result.
-    fn sheet(&self, auction: u32, version: u64) -> Sheet {
+    pub fn sheet(&self, auction: u32, version: u64) -> Sheet {
         let program = &self.site.program;
         let input = program.form.inputs.iter().position(|input| input.slots > 1).unwrap() as u8;
         let header = Header {
             program: program.hash,
             epoch: 0,
             shard: Window::first(0).shard(program.shard_of(auction)),
-            party: CARRIER,
+            party: self.party,
             salt: [0; 16],
             bids: vec![Bid { auction, input, slot: 0, version, withdrawn: true }],
             clear: Bytes::new(),
         };
-        Sheet::sign(header, Bytes::new(), &self.genesis, &bidder_key(CARRIER))
+        Sheet::sign(header, Bytes::new(), &self.genesis, &bidder_key(self.party))
     }
 
-    async fn submit(&mut self, sheet: Sheet) -> Result<Basis, Refusal> {
+    pub async fn submit(&mut self, sheet: Sheet) -> Result<Basis, Refusal> {
         match self.ask(Request::Submit(vec![sheet])).await {
             Some(Reply::Receipt(receipt)) => Ok(receipt.promise.statement.basis),
             Some(Reply::Refused { reason, .. }) => Err(reason),

@@ -6,6 +6,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod gateway;
+mod interval;
 mod memory;
 mod recovery;
 mod trial;

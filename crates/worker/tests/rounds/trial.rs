@@ -29,11 +29,20 @@ pub struct Trial {
     pub workers: u8,
     pub shards: u16,
     pub policy: Policy,
+    pub period: Duration,
 }
 
 impl Default for Trial {
     fn default() -> Self {
-        Self { source: LANE, rounds: 3, listed: |_| 5, workers: 1, shards: 1, policy: Policy::default() }
+        Self {
+            source: LANE,
+            rounds: 3,
+            listed: |_| 5,
+            workers: 1,
+            shards: 1,
+            policy: Policy::default(),
+            period: PERIOD,
+        }
     }
 }
 
@@ -131,7 +140,7 @@ impl Site {
             admin: Admin::of_all(&self.world.host(), &self.cluster, &admin_key()).unwrap(),
             program: self.program.clone(),
             engine: engine.clone(),
-            window: Some(PERIOD),
+            window: Some(self.trial.period),
             singly: false,
             clients_max: usize::MAX,
             patience: Duration::from_secs(200),
@@ -198,7 +207,8 @@ impl Site {
                 None => self.world.sleep(Duration::from_millis(10)).await,
             }
         };
-        let (close, offset) = (first_close + PERIOD * window, Duration::from_millis(millis.unsigned_abs()));
+        let (close, offset) =
+            (first_close + self.trial.period * window, Duration::from_millis(millis.unsigned_abs()));
         self.world.host().sleep_until(if millis < 0 { close - offset } else { close + offset }).await;
     }
 

@@ -1,0 +1,154 @@
+//! Sheets share a commit far from the close, and wait for nothing near it. Times are the simulator's.
+
+use crate::{
+    gateway::Caller,
+    trial::{Site, Trial},
+};
+use bulkhead_primitives::{Party, Time};
+use bulkhead_protocol::{
+    bidder::{Reply, Request},
+    receipt::Basis,
+    sheet::{Refusal, Sheet},
+};
+use futures::future::join_all;
+use std::{collections::BTreeSet, time::Duration};
+
+const CROWD: u32 = 20;
+const CALM_MS: i64 = -36_000;
+
+fn long_round() -> Trial {
+    Trial { rounds: 1, period: Duration::from_secs(40), ..Trial::default() }
+}
+
+/// For each of so many new carriers, its links to the first so many operators.
+async fn crowd(site: &Site, carriers: u32, operators: usize) -> Vec<Vec<Caller<'_>>> {
+    site.at(0, -39_000).await;
+    let parties: Vec<_> = (100..100 + carriers).map(|number| Party { number, role: 0 }).collect();
+    Caller::admit(site, &parties, 1 << 20).await;
+    let mut crowd = Vec::new();
+    for party in parties {
+        crowd.push(join_all((0..operators).map(|operator| Caller::of(site, operator, party))).await);
+    }
+    crowd
+}
+
+/// Each carrier sends one sheet to each of its operators, 10 ms after the carrier before. Returns how many
+/// signatures the receipts took, and the longest wait.
+async fn trickle(site: &Site, crowd: &mut [Vec<Caller<'_>>], version: u64) -> (usize, Duration) {
+    let submit = async |turn: usize, caller: &mut Caller<'_>| {
+        site.world.sleep(Duration::from_millis(10 * turn as u64)).await;
+        let sent: Time = site.world.now();
+        let reply = caller.ask(Request::Submit(vec![caller.sheet(0, version)])).await;
+        let Some(Reply::Receipt(receipt)) = reply else { panic!("a sheet got no receipt") };
+        (receipt.promise.signature.0, site.world.now().since(sent))
+    };
+    let mut submissions = Vec::new();
+    for (turn, callers) in crowd.iter_mut().enumerate() {
+        for caller in callers {
+            submissions.push(submit(turn, caller));
+        }
+    }
+    let receipts = join_all(submissions).await;
+    let signatures: BTreeSet<_> = receipts.iter().map(|(signature, _)| signature).collect();
+    let longest = receipts.iter().map(|(_, wait)| *wait).max().unwrap();
+    println!("{} sheets, {} signatures, longest wait {longest:?}", receipts.len(), signatures.len());
+    (signatures.len(), longest)
+}
+
+#[test]
+fn the_interval_shrinks_towards_the_close() {
+    long_round().run(30, async |site| {
+        let mut crowd = crowd(site, CROWD, 1).await;
+        let phases = [(CALM_MS, 3, 350), (-20_000, 7, 100), (-700, 20, 30)];
+        for (version, (millis, signatures_max, wait_max_ms)) in (1..).zip(phases) {
+            site.at(0, millis).await;
+            let (signatures, longest) = trickle(site, &mut crowd, version).await;
+            assert!(signatures <= signatures_max);
+            assert!(longest < Duration::from_millis(wait_max_ms));
+        }
+    });
+}
+
+#[test]
+fn a_lone_bidder_and_a_heavy_load_do_not_wait() {
+    long_round().run(31, async |site| {
+        let mut crowd = crowd(site, 2, 1).await;
+        site.at(0, CALM_MS).await;
+        let start = site.world.now();
+        let lone = &mut crowd[0][0];
+        for version in 1..=10 {
+            assert!(lone.submit(lone.sheet(0, version)).await.is_ok());
+        }
+        assert!(site.world.now().since(start) < Duration::from_millis(500));
+
+        // The lone bidder's last sheet has just begun an interval.
+        let start = site.world.now();
+        let busy = &mut crowd[1][0];
+        let sheets: Vec<Sheet> = (1..=200).map(|version| busy.sheet(0, version)).collect();
+        assert!(matches!(busy.ask(Request::Submit(sheets)).await, Some(Reply::Receipt(_))));
+        assert!(site.world.now().since(start) < Duration::from_millis(100));
+    });
+}
+
+#[test]
+fn a_sheet_that_waits_for_the_interval_is_not_fetched_from_a_peer() {
+    long_round().run(32, async |site| {
+        let mut crowd = crowd(site, CROWD, 7).await;
+        site.at(0, CALM_MS).await;
+        let fetches = || site.world.paths().get("fetch-early").copied().unwrap_or(0);
+        // Only operator 0 gets these sheets.
+        for (version, callers) in (1..).zip(&mut crowd[..2]) {
+            let caller = &mut callers[0];
+            assert!(caller.submit(caller.sheet(0, version)).await.is_ok());
+        }
+        site.world.sleep(Duration::from_secs(2)).await;
+        let before = fetches();
+        assert!(before > 0, "sheets that never came are fetched");
+
+        // Operator 0's interval begins just before the others' end, so their books run far ahead of its own.
+        let (late, early) = crowd.last_mut().unwrap().split_first_mut().unwrap();
+        join_all(early.iter_mut().map(async |caller| caller.submit(caller.sheet(0, 9)).await.unwrap())).await;
+        site.world.sleep(Duration::from_millis(230)).await;
+        late.submit(late.sheet(0, 9)).await.unwrap();
+        trickle(site, &mut crowd, 10).await;
+        site.world.sleep(Duration::from_secs(1)).await;
+        assert_eq!(fetches(), before);
+    });
+}
+
+#[test]
+fn a_receipt_from_an_interval_survives_a_power_cut_everywhere() {
+    long_round().run(33, async |site| {
+        let mut crowd = crowd(site, CROWD, 5).await;
+        site.at(0, CALM_MS).await;
+        trickle(site, &mut crowd, 1).await;
+        for operator in 0..7 {
+            site.worker(operator, 0).crash();
+            site.start_worker(operator, 0);
+        }
+        site.at(0, 1000).await;
+        for callers in &crowd {
+            let mut caller = Caller::of(site, 6, callers[0].party).await;
+            assert_eq!(caller.submit(caller.sheet(0, 1)).await, Ok(Basis::AgreedSet));
+        }
+    });
+}
+
+#[test]
+fn a_stream_of_sheets_does_not_keep_the_window_open() {
+    long_round().run(34, async |site| {
+        let mut crowd = crowd(site, 2, 7).await;
+        site.at(0, -300).await;
+        let close = site.world.now() + Duration::from_millis(300);
+        let stream = async |caller: &mut Caller<'_>| {
+            for version in 1.. {
+                let sent = site.world.now();
+                let verdict = caller.submit(caller.sheet(0, version)).await;
+                if sent >= close {
+                    return assert!(matches!(verdict, Err(Refusal::Late) | Ok(Basis::AgreedSet)));
+                }
+            }
+        };
+        join_all(crowd.iter_mut().flatten().map(stream)).await;
+    });
+}
