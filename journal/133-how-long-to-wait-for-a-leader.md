@@ -35,3 +35,9 @@ The simulator was changed in the same step, to close a connection a hop later an
 shifted the simulator's draws it was 11.32 again. It depends on who notices, so the test holds a kill only to the bound of a power cut.
 
 **Still slow:** two stalling leaders in a row add more than 150 ms. Each failed view costs a hop of votes, and Simplex fails them one at a time.
+
+## Later: a voter that is a hop ahead
+With two leaders killed at the close, 2 of 16 seeds took 13.3 hops, and the test of 11.5 failed once its own seed became one of them. The log showed why.
+One voter had cast the last vote against a view, so it entered the next a hop before that view's leader did. It allowed the leader one hop, and gave up on
+an honest leader just before the block came. With five voters left, that spoils the view. The hop now counts from when our last vote can have reached
+the leader. The same seed takes 9.28 hops, the worst of 16 takes 11.34, and no other count has changed.

@@ -32,6 +32,8 @@ pub(crate) struct Pace {
     view: View,
     /// Ticks given in this view.
     ticks: u32,
+    /// When we last ticked, in whichever view.
+    ticked: Time,
     /// When the span that ends with the next tick began; `None` while there is no work.
     waiting_since: Option<Time>,
     /// When the work began, or a block last became final if that is later.
@@ -66,6 +68,7 @@ impl Pace {
             timing,
             view,
             ticks: 0,
+            ticked: Time::default(),
             waiting_since: None,
             working_since: None,
             follows_failure: false,
@@ -147,6 +150,7 @@ impl Pace {
             return Err(due);
         }
         self.ticks = self.ticks.saturating_add(1);
+        self.ticked = now;
         self.waiting_since = has_work.then_some(now);
         Ok(())
     }
@@ -160,10 +164,13 @@ impl Pace {
         let is_second_try = self.follows_failure && (1..self.committee.faults()).contains(&self.misses);
         // An honest leader voted against the last view at about the time that a quorum did.
         let has_sat_out = self.working_since.is_some_and(|since| outlook.leader_last_voted < since);
+        // If ours was the last vote against that view, we are in this one a hop before its leader can be.
+        let hop = outlook.round_trips.shortest / 2;
+        let head_start = (self.ticked + hop).since(self.waiting_since.unwrap_or(outlook.now)).min(hop);
         let span = match self.ticks {
             0 if outlook.has_block => patience.saturating_add(margin),
             0 if is_second_try && has_sat_out => margin,
-            0 if is_second_try => margin.saturating_add(outlook.round_trips.shortest / 2),
+            0 if is_second_try => margin.saturating_add(hop).saturating_add(head_start),
             _ => patience,
         };
         let span = span.saturating_mul(1 << doublings);
