@@ -111,3 +111,4 @@ If you read only five, read 01, 21, 33, 40 and 71.
 | [131](131-queues-and-slow-start.md) | A queue is not a loss, and an idle link is not ready |
 | [138](138-sums-and-searches-in-fewer-exchanges.md) | Sums and searches in fewer exchanges |
 | [139](139-division-finds-and-indices.md) | Division, finds and indices in fewer exchanges |
+| [142](142-commit-on-an-interval.md) | Commit on an interval |
