@@ -112,3 +112,5 @@ If you read only five, read 01, 21, 33, 40 and 71.
 | [138](138-sums-and-searches-in-fewer-exchanges.md) | Sums and searches in fewer exchanges |
 | [139](139-division-finds-and-indices.md) | Division, finds and indices in fewer exchanges |
 | [142](142-commit-on-an-interval.md) | Commit on an interval |
+| [140](140-quiet-bidders.md) | Quiet bidders |
+| [141](141-players-like-real-bidders.md) | Players that behave like real bidders |

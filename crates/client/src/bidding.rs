@@ -192,7 +192,11 @@ impl Client {
         }
         if !fresh.is_empty() {
             let held = register.sheet_ids(shard.window);
+            // Some may have been signed by this very process, while it was asking.
             fresh.retain(|sheet| !held.contains(&sheet.id));
+            for _ in &fresh {
+                tracing::info!(path = "sheet-recovered", %shard, "took back a sheet that the disk lacked");
+            }
             self.post(shard.window.round, Signing { fresh, orders_by_sheet: BTreeMap::new() }, &mut register);
         }
         let highest =

@@ -55,7 +55,6 @@ impl Client {
                     if !self.0.key.public().verify(&id, &sheet.signature) {
                         continue;
                     }
-                    tracing::info!(path = "sheet-recovered", %shard, "took back a sheet that the disk lacked");
                     let values = vec![None; sheet.header.bids.len()];
                     findings.known.insert(id);
                     findings.fresh.push(Arc::new(Filled { id, sheet: sheet.clone(), values }));
