@@ -44,3 +44,16 @@ operator, so the certificate would have pushed out the excerpt. It now keeps one
 
 One case is new. An operator whose worker miscomputes used to sign nothing, and now signs a wrong head. It signs the right one as well
 when the shard's certificate comes, for the reason just given.
+
+## What was checked
+In the simulator, with 30 ms between sites, from the last sound worker's results to the last bidder's:
+
+| | hops |
+| --- | --- |
+| nobody faulty, one shard or three | 1.13 |
+| two dead, slow, two-faced or omitting | 1.10 to 1.16 |
+| with the early answer taken out, so that bidders wait for the publication | 2.16 |
+
+The three hops from before are counted from the code, not measured. We planted six mistakes, and each failed a test: no early answer,
+no certificate after it, no more asking of an operator that has answered early, results under any head believed, a fork reported on one
+signature, and no second signature after a broken worker.

@@ -102,6 +102,7 @@ If you read only five, read 01, 21, 33, 40 and 71.
 | [122](122-attacking-the-compilers-mends.md) | Attacking the compiler's mends |
 | [134](134-one-hop-to-the-bidder.md) | One hop from computed to verified |
 | [124](124-four-loose-ends.md) | Four loose ends |
+| [135](135-what-a-bidder-is-sent.md) | What a bidder is sent, and one huge sheet |
 | [136](136-a-lab-where-everyone-is-apart.md) | A lab where everyone is apart |
 | [137](137-forecasting-the-wait.md) | Forecasting the wait |
 | [132](132-five-hops-to-agree.md) | Five hops from the close to the agreed set |
