@@ -115,3 +115,4 @@ If you read only five, read 01, 21, 33, 40 and 71.
 | [142](142-commit-on-an-interval.md) | Commit on an interval |
 | [140](140-quiet-bidders.md) | Quiet bidders |
 | [141](141-players-like-real-bidders.md) | Players that behave like real bidders |
+| [143](143-an-idle-log-rests.md) | An idle log rests |

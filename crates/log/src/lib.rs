@@ -53,7 +53,7 @@ pub use epoch::ConsensusEpoch;
 pub use message::{Channel, LIMITS, Message, Pulse};
 
 use bulkhead_host::{DiskError, Host, Inbox, Mesh, Task};
-use bulkhead_primitives::{OperatorId, Roster, SecretKey};
+use bulkhead_primitives::{OperatorId, Roster, SecretKey, Time};
 use bytes::Bytes;
 use node::{Command, Node};
 use serde::{Deserialize, Serialize};
@@ -142,6 +142,12 @@ impl Log {
         let node = Node::open(host, config, links.0, deliveries, replay).await?;
         let status = node.watch();
         Ok(Self { commands, finals, status, task: host.spawn(node.run(links.1, orders)) })
+    }
+
+    /// Says that no urgent entry is expected before this time. Until then an idle node pulses less often, and may be
+    /// up to a second slower to notice a leader that has fallen silent.
+    pub fn expect_quiet_until(&self, time: Time) {
+        self.commands.send(Command::QuietUntil(time)).ok();
     }
 
     /// Sends an entry to all, again and again, until it is final. One that is over [`ENTRY_BYTES_MAX`], or

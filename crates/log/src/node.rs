@@ -40,6 +40,7 @@ pub(crate) enum Command {
     Submit(Bytes),
     Offer(Vec<Bytes>),
     Vote(ConsensusEpoch),
+    QuietUntil(Time),
     Read(View, oneshot::Sender<Vec<Final>>),
 }
 
@@ -60,6 +61,9 @@ pub(crate) struct Node {
     stopping: Option<Task<Result<(), DiskError>>>,
     memory: Memory,
     forgot_votes: bool,
+    /// See [`Log::expect_quiet_until`](crate::Log::expect_quiet_until).
+    quiet_until: Time,
+    pulses_skipped: u32,
     /// We vote in this epoch as soon as the archive has synced this view.
     vote_from: Option<View>,
     engine: Option<Engine>,
@@ -151,6 +155,8 @@ impl Node {
             }),
             ration: Ration::new(RATION_PERIOD),
             forgot_votes: false,
+            quiet_until: Time::default(),
+            pulses_skipped: 0,
             vote_from: None,
             engine: None,
             ticket: None,
@@ -212,6 +218,7 @@ impl Node {
             }
             Command::Offer(entries) => self.take_offer(entries),
             Command::Vote(epoch) => self.allow_voting(epoch),
+            Command::QuietUntil(time) => self.quiet_until = time,
             Command::Read(after, answer) => {
                 let (archive, answer) = (self.disk.archive.clone(), |finals| drop(answer.send(finals)));
                 self.host

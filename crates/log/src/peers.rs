@@ -114,6 +114,11 @@ impl Peers {
         RoundTrips { shortest: self.round_trip(), longest: self.slowest_needed(longest).unwrap_or_default() }
     }
 
+    /// Whether every peer votes, has this tip, and has answered our last pulse.
+    pub fn are_all_in_step(&self, tip: View) -> bool {
+        self.peers.values().all(|peer| peer.voting && peer.tip == Some(tip) && peer.silent_since.is_none())
+    }
+
     /// How many peers have lost their connection, or say that they do not vote.
     pub fn absent(&self) -> usize {
         self.peers.values().filter(|peer| !peer.voting).count()

@@ -34,6 +34,8 @@ use workers::Workers;
 /// Each change has our workers look names up and dial anew. An honest peer makes one when it moves shards.
 const ROUTE_CHANGES_MAX: usize = 4;
 const ROUTE_CHANGES_PERIOD: Duration = Duration::from_secs(1);
+/// For this long before a close, the log sends every pulse.
+const WATCHFUL_SPAN: Duration = Duration::from_secs(30);
 
 pub(crate) struct Node {
     seat: Seat,
@@ -107,6 +109,7 @@ impl Node {
         };
         node.vote_if_entitled();
         node.open_series();
+        node.log.expect_quiet_until(node.quiet_until());
         founded.workers.into_values().for_each(|link| node.welcome(link));
         Ok(node)
     }
@@ -152,10 +155,25 @@ impl Node {
         if self.rejoin.applied(delivered.view(), &self.ledger) {
             self.vote_if_entitled();
         }
+        self.log.expect_quiet_until(self.quiet_until());
         self.press_motions();
         self.place_new_shards().await?;
         self.keep_seeds().await?;
         self.publish_all().await
+    }
+
+    /// Well before the next close, so that by then the log knows which leaders are dead.
+    fn quiet_until(&self) -> Time {
+        let mut until = Time::NEVER;
+        for deployment in self.ledger.deployments() {
+            let close = deployment.close_of(deployment.first_open());
+            if close == Time::NEVER {
+                return Time::default(); // It is closed by hand, which may be at any moment.
+            }
+            until = until.min(close - WATCHFUL_SPAN);
+        }
+        // Without a deployment, the administrators are about to make one.
+        if until == Time::NEVER { Time::default() } else { until }
     }
 
     async fn receive(&mut self, visit: Visit) -> Result<(), Error> {

@@ -17,6 +17,9 @@ const VIEWS_AHEAD_MAX: View = 8;
 const SMALL_FRAME_BYTES: usize = 4096;
 const VOTE_BYTES_MAX: usize = 256;
 
+/// An idle node sends one pulse, and leaves out this many.
+const PULSES_SKIPPED_MAX: u32 = 4;
+
 impl Node {
     pub(super) async fn hear(&mut self, from: OperatorId, event: Event) -> Result<(), Error> {
         let now = self.host.now();
@@ -204,7 +207,12 @@ impl Node {
 
     /// Compares notes with every peer, and repeats whatever may have been lost.
     pub(super) fn pulse(&mut self) {
-        self.config.roster.committee().peers(self.config.me).for_each(|peer| self.send_pulse(peer));
+        if self.is_idle() && self.pulses_skipped < PULSES_SKIPPED_MAX {
+            self.pulses_skipped += 1;
+        } else {
+            self.pulses_skipped = 0;
+            self.config.roster.committee().peers(self.config.me).for_each(|peer| self.send_pulse(peer));
+        }
         let tip = self.chain.tip().view;
         self.pool.overdue().into_iter().for_each(|entry| self.broadcast(&Message::Entry { tip, entry }));
         self.questions.retain(|_, questions| {
@@ -224,6 +232,14 @@ impl Node {
                 engine.tick(self.pace.view());
             }
         }
+    }
+
+    /// Any sign of trouble brings back every pulse, so a peer that is away or behind is helped as soon as ever.
+    fn is_idle(&self) -> bool {
+        self.host.now() < self.quiet_until
+            && self.engine.is_some()
+            && self.pool.len() == 0
+            && self.peers.are_all_in_step(self.chain.tip().view)
     }
 
     /// Five voters can spare nobody, and the engine is slow to make up for a lost frame: its retries wait for

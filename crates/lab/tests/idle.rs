@@ -1,0 +1,63 @@
+//! Counts the log's pulses far from a close and near it, in the simulator's time.
+
+use bulkhead_lab::{
+    intercept::{Insider, Line, Meddler, Message},
+    simulate::{Cluster, Member, Scenario, stage},
+};
+use bulkhead_log::Message as Log;
+use bulkhead_primitives::{OperatorId, Time, Window};
+use bulkhead_workload::Arbitrary;
+use parking_lot::Mutex;
+use std::{sync::Arc, time::Duration};
+
+const LANE: &str = include_str!("../../../examples/lane.bh");
+/// To six peers, five times a second, for five seconds.
+const ALL_PULSES: usize = 150;
+
+/// Notes when operator 0 sends a pulse.
+struct Observer(Arc<Mutex<Vec<Time>>>);
+
+impl Meddler for Observer {
+    fn outgoing(&mut self, insider: &mut Insider, _: &Line, message: Message) -> Vec<Message> {
+        if insider.me == OperatorId(0) && matches!(message, Message::Log(Log::Pulse(_))) {
+            self.0.lock().push(insider.host.now());
+        }
+        vec![message]
+    }
+}
+
+#[test]
+fn the_log_rests_only_while_all_is_well_and_the_close_is_far() {
+    let workload = Arbitrary { rounds: 1, auctions: 2, members: 3, ..Arbitrary::default() };
+    let mut scenario = Scenario::calm().deploying(LANE, |interface| workload.generate(interface)).unwrap();
+    Arc::get_mut(&mut scenario.exchanges[0]).unwrap().period = Duration::from_secs(60);
+    let pulses = Arc::new(Mutex::new(Vec::new()));
+    let shared = pulses.clone();
+    scenario.meddlers.push(Box::new(move || Box::new(Observer(shared.clone()))));
+
+    let mut close = Time::NEVER;
+    let script = async |cluster: &Cluster| {
+        let first_close = cluster.admin.agreed(|status| {
+            let deployment = status.deployments.first()?;
+            deployment.closes.filter(|_| deployment.open == Window::first(0))
+        });
+        close = Time { unix_micros: first_close.await };
+        let nodes = cluster.nodes_of(OperatorId(3));
+        let machines: Vec<_> = nodes.map(|node| cluster.machine(&Member::Node(node))).collect();
+        cluster.world.host().sleep_until(close - Duration::from_secs(48)).await;
+        machines.iter().for_each(|machine| machine.pause());
+        cluster.world.host().sleep_until(close - Duration::from_secs(40)).await;
+        machines.iter().for_each(|machine| machine.resume());
+    };
+    stage(0, scenario, script).unwrap();
+
+    let in_five_seconds_from = |seconds_left: u64| {
+        let start = close - Duration::from_secs(seconds_left);
+        let span = start..start + Duration::from_secs(5);
+        pulses.lock().iter().filter(|sent| span.contains(sent)).count()
+    };
+    assert!(in_five_seconds_from(55) <= ALL_PULSES / 4, "idle");
+    assert!(in_five_seconds_from(46) >= ALL_PULSES - 6, "a peer is silent");
+    assert!(in_five_seconds_from(36) <= ALL_PULSES / 4, "idle again");
+    assert!(in_five_seconds_from(29) >= ALL_PULSES - 6, "the close is near");
+}
