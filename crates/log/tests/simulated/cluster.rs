@@ -49,7 +49,7 @@ struct Seat {
     endings: Vec<Final>,
 }
 
-fn key(index: usize) -> SecretKey {
+pub fn key(index: usize) -> SecretKey {
     SecretKey::from_seed(&[(index % SIZE) as u8; 32])
 }
 
@@ -105,8 +105,13 @@ impl Cluster {
     }
 
     /// From now on, a message from one machine to another is lost if this says so.
-    pub fn lose(&self, is_lost: impl FnMut(usize, usize, &Message) -> bool + Send + 'static) {
-        *self.filter.lock() = Some(Box::new(is_lost));
+    pub fn lose(&self, mut is_lost: impl FnMut(usize, usize, &Message) -> bool + Send + 'static) {
+        self.rewrite(move |from, to, sent| if is_lost(from, to, &sent) { Vec::new() } else { vec![sent] });
+    }
+
+    /// From now on, what this gives travels in place of a message from one machine to another.
+    pub fn rewrite(&self, rewrite: impl FnMut(usize, usize, Message) -> Vec<Message> + Send + 'static) {
+        *self.filter.lock() = Some(Box::new(rewrite));
     }
 
     pub fn endings(&self, index: usize) -> Vec<Final> {

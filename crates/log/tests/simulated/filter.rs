@@ -1,4 +1,4 @@
-//! A network that loses the very messages that a test picks.
+//! A network that loses or rewrites the very messages that a test picks.
 
 use bulkhead_host::{
     Host, LinkKind,
@@ -10,9 +10,9 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use std::sync::Arc;
 
-/// Says whether a message from one machine to another is lost.
-type IsLost = Box<dyn FnMut(usize, usize, &Message) -> bool + Send>;
-pub type Filter = Arc<Mutex<Option<IsLost>>>;
+/// Says what travels in place of a message from one machine to another.
+type Rewrite = Box<dyn FnMut(usize, usize, Message) -> Vec<Message> + Send>;
+pub type Filter = Arc<Mutex<Option<Rewrite>>>;
 
 /// A mesh sends only on the links that it dials, so those are the ones to filter.
 pub fn apply(host: &Host, from: usize, filter: &Filter) -> Host {
@@ -57,8 +57,13 @@ impl Network for Filtered {
 
 impl Writer for FilteredWriter {
     fn write(&mut self, mut frames: Vec<Bytes>) -> Attempt<'_, ()> {
-        if let Some(is_lost) = &mut *self.filter.lock() {
-            frames.retain(|frame| !codec::decode(frame).is_ok_and(|sent| is_lost(self.from, self.to, &sent)));
+        if let Some(rewrite) = &mut *self.filter.lock() {
+            for frame in std::mem::take(&mut frames) {
+                match codec::decode(&frame) {
+                    Ok(sent) => frames.extend(rewrite(self.from, self.to, sent).iter().map(codec::encode)),
+                    Err(_) => frames.push(frame),
+                }
+            }
         }
         self.inner.write(frames)
     }
