@@ -310,7 +310,9 @@ impl Node {
             };
             self.deliveries.send(delivered.clone()).await.ok();
             self.pool.settle(&delivered);
-            self.pace.finalized();
+            for block in &delivered.blocks {
+                self.pace.finalized(block.view);
+            }
             self.trail.retain(|(view, _)| *view > delivered.view() + 1);
             self.questions.retain(|place, _| place.view > delivered.view());
             self.tell_followers(&delivered);
@@ -379,7 +381,8 @@ impl Node {
             has_block,
             leader_is_suspect: self.peers.is_suspect(leader, now),
             leader_last_voted: self.peers.get(leader).map_or(now, |peer| peer.last_voted),
-            absent: self.peers.absent(),
+            // A cheater can both give up and say that it is away. If it counted twice, two could end any view.
+            absent: self.peers.absent().filter(|&peer| !self.pace.has_quit(peer)).count(),
             round_trips: self.peers.round_trips(),
         };
         loop {

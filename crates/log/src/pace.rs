@@ -15,14 +15,20 @@
 //!
 //! Up to t views in a row may fail because of their leaders. If more do, the fault is in our guesses: the
 //! patience doubles with each, and after a full turn of leaders none is passed over any more.
+//!
+//! A final block does not show that the guesses are good: cheaters may let only their own views succeed. So until
+//! the blocks of t + 1 leaders have become final, the patience also doubles with each full turn of leaders, and after
+//! two turns nothing is guessed any more.
 
-use crate::{Timing, View, peers::RoundTrips};
-use bulkhead_primitives::{Committee, Time};
+use crate::{Timing, View, leader, peers::RoundTrips};
+use bulkhead_primitives::{Committee, OperatorId, Time};
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
+/// For so many turns of a drought, views are still given up on a guess.
+const GUESSING_TURNS: usize = 2;
 const DOUBLINGS_MAX: usize = 8;
 const FLUSH_MAX: Duration = Duration::from_secs(1);
 
@@ -42,10 +48,20 @@ pub(crate) struct Pace {
     follows_failure: bool,
     /// Views left with work undone since a block last became final.
     misses: usize,
+    drought: Drought,
     /// How long our disk has been taking, which is our best guess at the leader's.
     flush: Duration,
     /// Who has given up on this view and the next, by the engine's numbering.
-    quitters: BTreeMap<View, BTreeSet<u32>>,
+    quitters: BTreeMap<View, BTreeSet<OperatorId>>,
+}
+
+/// What has happened since we last knew that an honest leader's block had become final.
+#[derive(Default)]
+struct Drought {
+    /// Views left with work undone.
+    views: usize,
+    /// Whose blocks have become final. They are at most t, and so may all be cheaters.
+    leaders: BTreeSet<OperatorId>,
 }
 
 /// What the pace depends on.
@@ -56,7 +72,7 @@ pub(crate) struct Outlook {
     pub has_block: bool,
     pub leader_is_suspect: bool,
     pub leader_last_voted: Time,
-    /// How many peers are in no state to vote.
+    /// How many peers are in no state to vote, not counting those who have given up on this view.
     pub absent: usize,
     pub round_trips: RoundTrips,
 }
@@ -73,14 +89,17 @@ impl Pace {
             working_since: None,
             follows_failure: false,
             misses: 0,
+            drought: Drought::default(),
             flush: Duration::ZERO,
             quitters: BTreeMap::new(),
         }
     }
 
-    /// A new engine starts in this view. Only what we know of our disk carries over.
+    /// A new engine starts in this view. What we know of our disk carries over. So does a drought, since a cheater
+    /// can end the epoch in each block of its own.
     pub fn restart(&mut self, view: View) {
-        *self = Self { flush: self.flush, ..Self::new(self.committee, self.timing, view) };
+        let drought = std::mem::take(&mut self.drought);
+        *self = Self { flush: self.flush, drought, ..Self::new(self.committee, self.timing, view) };
     }
 
     pub fn view(&self) -> View {
@@ -93,6 +112,7 @@ impl Pace {
         }
         self.follows_failure = self.ticks > 0 && self.waiting_since.is_some();
         self.misses += usize::from(self.waiting_since.is_some());
+        self.drought.views += usize::from(self.waiting_since.is_some());
         (self.view, self.ticks, self.waiting_since) = (view, 0, None);
         self.quitters = self.quitters.split_off(&view);
     }
@@ -101,9 +121,19 @@ impl Pace {
         self.misses > 0
     }
 
-    pub fn finalized(&mut self) {
+    /// Notes that the block of this view is final.
+    pub fn finalized(&mut self, view: View) {
         self.misses = 0;
         self.working_since = None;
+        self.drought.leaders.insert(leader(self.committee, view));
+        if self.drought.leaders.len() >= self.committee.witnesses() {
+            self.drought = Drought::default();
+        }
+    }
+
+    /// How many full turns of leaders the drought has lasted.
+    fn dry_turns(&self) -> usize {
+        self.drought.views / self.committee.size()
     }
 
     /// The estimate rises quickly and falls slowly. One stall of the disk, or of the clock, counts for little.
@@ -112,10 +142,14 @@ impl Pace {
         self.flush = if span > self.flush { (self.flush + span) / 2 } else { (3 * self.flush + span) / 4 };
     }
 
-    pub fn quit(&mut self, view: View, voter: u32) {
+    pub fn quit(&mut self, view: View, voter: OperatorId) {
         if (self.view..=self.view + 1).contains(&view) {
             self.quitters.entry(view).or_default().insert(voter);
         }
+    }
+
+    pub fn has_quit(&self, voter: OperatorId) -> bool {
+        self.quitters.get(&self.view).is_some_and(|quitters| quitters.contains(&voter))
     }
 
     fn quitters(&self) -> usize {
@@ -159,7 +193,8 @@ impl Pace {
     fn span(&self, outlook: Outlook) -> Duration {
         let margin = self.margin(outlook.round_trips);
         let patience = self.least_patience(outlook.round_trips);
-        let doublings = self.misses.saturating_sub(self.committee.faults()).min(DOUBLINGS_MAX);
+        let doublings = self.misses.saturating_sub(self.committee.faults());
+        let doublings = doublings.max(self.dry_turns()).min(DOUBLINGS_MAX);
         // Only while the failures may all be the leaders' own, so that a wrong guess here costs one view.
         let is_second_try = self.follows_failure && (1..self.committee.faults()).contains(&self.misses);
         // An honest leader voted against the last view at about the time that a quorum did.
@@ -178,7 +213,7 @@ impl Pace {
     }
 
     fn is_hopeless(&self, outlook: Outlook) -> bool {
-        let may_guess = self.misses < self.committee.size();
+        let may_guess = self.misses < self.committee.size() && self.dry_turns() < GUESSING_TURNS;
         if self.ticks == 0 && outlook.leader_is_suspect && may_guess {
             return true;
         }
@@ -234,7 +269,23 @@ mod tests {
             assert_eq!(pace.poll(BUSY), Err(BUSY.now + slack * factor));
             pace.enter(view);
         }
-        pace.finalized();
+        pace.finalized(6);
+        assert_eq!(pace.poll(BUSY), Err(BUSY.now + slack));
+    }
+
+    #[test]
+    fn patience_grows_across_epochs_until_three_leaders_have_had_a_block_final() {
+        let (mut pace, slack) = (pace(), Timing::default().slack);
+        for view in 1..=21 {
+            assert!(pace.poll(BUSY).is_err());
+            pace.enter(view + 1);
+            if matches!(view % 7, 0 | 3) {
+                pace.finalized(view);
+                pace.restart(view + 1);
+            }
+        }
+        assert_eq!(pace.poll(BUSY), Err(BUSY.now + slack * 8));
+        pace.finalized(22);
         assert_eq!(pace.poll(BUSY), Err(BUSY.now + slack));
     }
 
@@ -243,7 +294,7 @@ mod tests {
         let mut pace = pace();
         let outlook = Outlook { has_block: true, absent: 2, ..BUSY };
         assert!(pace.poll(outlook).is_err());
-        pace.quit(1, 0);
+        pace.quit(1, OperatorId(0));
         assert!(pace.poll(Outlook { absent: 1, ..outlook }).is_err());
         assert_eq!([(); 3].map(|()| pace.poll(outlook).is_ok()), [true, true, false]);
     }
@@ -261,9 +312,9 @@ mod tests {
     #[test]
     fn two_cheaters_cannot_hurry_a_view() {
         let mut pace = pace();
-        [0, 1, 1].into_iter().for_each(|voter| pace.quit(1, voter));
+        [0, 1, 1].into_iter().for_each(|voter| pace.quit(1, OperatorId(voter)));
         assert!(pace.poll(BUSY).is_err());
-        pace.quit(1, 2);
+        pace.quit(1, OperatorId(2));
         assert!(pace.poll(BUSY).is_ok());
     }
 }

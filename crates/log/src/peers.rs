@@ -119,9 +119,9 @@ impl Peers {
         self.peers.values().all(|peer| peer.voting && peer.tip == Some(tip) && peer.silent_since.is_none())
     }
 
-    /// How many peers have lost their connection, or say that they do not vote.
-    pub fn absent(&self) -> usize {
-        self.peers.values().filter(|peer| !peer.voting).count()
+    /// The peers that have lost their connection, or say that they do not vote.
+    pub fn absent(&self) -> impl Iterator<Item = OperatorId> {
+        self.peers.iter().filter(|(_, peer)| !peer.voting).map(|(operator, _)| *operator)
     }
 
     /// Whether an operator is far later than a quorum is. By construction at most t are.

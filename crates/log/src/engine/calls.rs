@@ -56,7 +56,7 @@ pub(crate) enum Call {
     /// A participant has given up on a view.
     Quit {
         view: View,
-        voter: u32,
+        voter: OperatorId,
     },
     /// How long a vote took to reach our disk.
     Flushed(Duration),
@@ -164,9 +164,10 @@ impl Reporter for Caller {
                 self.gate.pass(Output::Call(Call::Finalized(Proof::of(&finalization, &self.rules))));
                 self.passed(Certificate::Finalization(finalization))
             }
-            Activity::Nullify(vote) => {
-                self.call(Call::Quit { view: self.rules.view(vote.view()), voter: vote.signer().get() })
-            }
+            Activity::Nullify(vote) => match self.rules.voter(vote.signer()) {
+                Some(voter) => self.call(Call::Quit { view: self.rules.view(vote.view()), voter }),
+                None => Feedback::Ok,
+            },
             // A double vote is not guilt: a lost disk could explain it.
             _ => Feedback::Ok,
         }

@@ -128,6 +128,10 @@ impl Rules {
         self.members.committee.operators().find(|operator| self.members.keys[operator.index()] == *key)
     }
 
+    pub(super) fn voter(&self, participant: Participant) -> Option<OperatorId> {
+        self.members.committee.operators().find(|&operator| self.participant(operator) == participant)
+    }
+
     fn participant(&self, operator: OperatorId) -> Participant {
         let key = &self.members.keys[operator.index()];
         Participant::from_usize(self.members.keys.iter().filter(|other| *other < key).count())
