@@ -52,3 +52,7 @@ in failed views, and so let the entries in after 3.5 s. And at 40 ms the second 
 ## The fault tests that these changes altered
 Those of the cheaters are stricter: they now say why an entry was rejected, and whose it was. Those of `joint` and of secrecy check the same of
 the new types. The simulator's bound of three moves of a close is now for each shard and not for each window, as the product's is; each move still needs three honest operators.
+
+One was wrong. `holds_that_are_voided_cost_only_time` demands that a voided hold really gets a seal rejected. Since leaders assemble seals, the cheater's
+announcement has only a hop's lead, and on one site that is less than a flush: it won in 5 seeds of 10, and an unrelated change made the test's own seed one of
+the others. Every promise held in all ten. That run stays, and a second, 30 ms a hop, must show the rejection. There it came in 16 seeds of 16.

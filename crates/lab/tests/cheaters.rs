@@ -29,7 +29,11 @@ fn scenario(source: &str, cheats: &[Cheat]) -> Scenario {
 
 /// Also checks that the cheaters kept no bid out that was sent in good time.
 fn withstands(cheat: Cheat, paths: &[&str]) -> Staged {
-    let staged = stage(0, scenario(LANE, &[cheat]), async |_| {}).unwrap();
+    withstands_in(scenario(LANE, &[cheat]), paths)
+}
+
+fn withstands_in(scenario: Scenario, paths: &[&str]) -> Staged {
+    let staged = stage(0, scenario, async |_| {}).unwrap();
     assert_took(&staged, paths);
     assert!(staged.took("sheet-saved") > 0 && staged.took("sheet-refused") == 0);
     staged
@@ -156,7 +160,13 @@ fn a_seal_that_is_kept_back_changes_nothing_later() {
 
 #[test]
 fn holds_that_are_voided_cost_only_time() {
-    let staged = withstands(Cheat::Fickle, &["cheated: voided its own hold"]);
+    let paths = ["cheated: voided its own hold"];
+    withstands(Cheat::Fickle, &paths);
+
+    // The announcement is a hop ahead of the seals. It surely wins only where a hop takes longer than a flush.
+    let mut apart = scenario(LANE, &[Cheat::Fickle]);
+    apart.weather.delay = Duration::from_millis(30)..Duration::from_millis(31);
+    let staged = withstands_in(apart, &paths);
     assert!(rejected_seals(&staged, Rejection::Superseded, |signer| !is_cheater(signer)) > 0);
 }
 
