@@ -43,8 +43,11 @@ in failed views, and so let the entries in after 3.5 s. And at 40 ms the second 
   third voice to drive the pool on.
 - **Early heads** are functions of the log, the held sheets, the seeds and the carry, all of which stay on disk until publication.
 
+Sixty fresh seeds of the simulator, from 1,000,400 on, kept every promise with the mends in. They restarted shards 406 times. Seven of them took the
+prepared circuits and 26 the unprepared ones. No cheater there lies about what it has prepared, so that case rests on reading alone.
+
 ## Not demonstrated, and worth a look
-- What a cheater can make a worker buffer grew with the streams and the declared link: about 8 MB for each of eight streams at 60 ms and 1 Gbit/s,
+- What a cheater can make a worker buffer grew with the streams and the declared link: about 9 MB for each of eight streams at 60 ms and 1 Gbit/s,
   for each shard and live window. It is bounded, but not charged to the worker's memory.
 - A bidder believes the schedule that the three most recent speakers share. Two cheaters can side with an operator that is cut off from the log and
   connects last, until any other operator speaks again.
