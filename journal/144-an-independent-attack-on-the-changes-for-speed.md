@@ -44,7 +44,7 @@ in failed views, and so let the entries in after 3.5 s. And at 40 ms the second 
 - **Early heads** are functions of the log, the held sheets, the seeds and the carry, all of which stay on disk until publication.
 
 Sixty fresh seeds of the simulator, from 1,000,400 on, kept every promise with the mends in. They restarted shards 406 times. Seven of them took the
-prepared circuits and 26 the unprepared ones. No cheater there lies about what it has prepared, so that case rests on reading alone.
+prepared circuits and 26 the unprepared ones. The cheaters that make their own books claim to have prepared everything. None claims too little.
 
 ## Not demonstrated, and worth a look
 - What a cheater can make a worker buffer grew with the streams and the declared link: about 9 MB for each of eight streams at 60 ms and 1 Gbit/s,
