@@ -8,6 +8,7 @@ the CPU. Other designs send less.
 ## The options
 
 `experiments/multiplying` builds them all on the product's kernels, proof and links. Each really computes, and checks its result.
+It has since been deleted, because the product's crates moved on. It builds at commit d88db87.
 
 | design | ahead | after the close |
 | --- | --- | --- |
