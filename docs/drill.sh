@@ -27,10 +27,11 @@ eventually() {
 # as N COMMAND...: runs a command as operator N's administrator.
 as() { "$bulkhead" "$2" --admin-key "$1=admin-$1.key" "${@:3}"; }
 shows() { local status; status=$(as "$1" status) || true; grep -F "$2" <<<"$status"; }
+# start N NODE OPTION...: NODE is `control`, or a worker's index.
 start() {
     local role=(control)
     [ "$2" = control ] || role=(worker --index "$2")
-    "$bulkhead" "${role[@]}" --config "operator-$1/operator.toml" 2>>"operator-$1/$2.log" &
+    "$bulkhead" "${role[@]}" --config "operator-$1/operator.toml" "${@:3}" 2>>"operator-$1/$2.log" &
     pids[$1.$2]=$!
 }
 # A node that is asked to stop must exit with 0.
@@ -133,10 +134,8 @@ round lane-2 0
 step "Evidence"
 as 0 evidence --fetch evidence.json
 if [ -x "$bulkhead-lab" ]; then
-    calm='{"isolated": "Nowhere", "slow": "Nowhere", "delay": {"secs": 0, "nanos": 0}}'
-    echo "{\"conditions\": $calm, \"cheats\": [\"Lie\"]}" >orders.json
     stop 1 0
-    BULKHEAD_LAB_ORDERS=orders.json bulkhead=$bulkhead-lab start 1 0
+    bulkhead=$bulkhead-lab start 1 0 --fault lie
     all_serve 4 1
     round lane-2 1
     eventually shows 0 "evidence against operator-1"
