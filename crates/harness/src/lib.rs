@@ -4,7 +4,7 @@
 //!   [`Host`](bulkhead_host::Host), so it runs in the simulator too. So does fetching the [`record`].
 //! - [`local`] is a cluster of real processes on this machine.
 //! - [`run`] puts the two together, and writes the [`history`], the record and the [`report`].
-//! - A [`slice`] is one machine's share of a generated load.
+//! - A [`slice`](mod@slice) is one machine's share of a generated load.
 
 pub mod history;
 pub mod local;

@@ -1,4 +1,4 @@
-//! Folded openings: half the bytes of [`opening`](crate::opening), under the same rule.
+//! Folded openings: half the bytes of [`opening`], under the same rule.
 //!
 //! Cut a vector into halves u and v, and pad v with zeros to the length of u. The operator at the point x
 //! sends the hash of its v, followed by its *fold* w = u + xᵗ v. Honest folds lie on one polynomial of degree
