@@ -35,3 +35,19 @@ In the simulator (`crates/worker/tests/rounds/interval.rs`), 20 bidders send a s
 | prompt | 20 | 3 ms |
 
 The hops from the close to the agreed set are unchanged.
+
+## A real round
+`lane`, 21,275 sheets in 600 s, one worker each. One run of each, in the dev profile, on a machine with four times as much work as cores. Other changes
+landed between the two builds, and the second includes [the idle log](143-an-idle-log-rests.md). So the waits say little, and the CPU is only a guide.
+
+| | before | after | aim |
+| --- | --- | --- | --- |
+| CPU-seconds, all operators | 247 | 170 | 50 |
+| five receipts, p99 of sheets, before the last 30 s | 251 ms | 551 ms | 350 ms |
+| the same, in the last 30 s | 123 ms | 86 ms | 100 ms |
+| CPU-seconds at full speed | 18.0 | 18.5 | under 18 |
+| the same, with `--sheets 2000` | 24.9 | 25.7 | under 18 |
+
+**The aim is missed.** Flushes no longer matter: in the calm part a worker's disk threads take 5% of its time. But its four threads for links still wake
+220 times a second, at about 100 µs each, since every sheet is read and passed to the desk as it arrives. The next step is one thread that reads the
+bidders' sockets once in each interval. A window without a clock has no interval, so nothing was gained at full speed.
