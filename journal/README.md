@@ -117,3 +117,4 @@ If you read only five, read 01, 21, 33, 40 and 71.
 | [141](141-players-like-real-bidders.md) | Players that behave like real bidders |
 | [143](143-an-idle-log-rests.md) | An idle log rests |
 | [144](144-an-independent-attack-on-the-changes-for-speed.md) | An independent attack on the changes for speed |
+| [147](147-what-unused-seeds-found.md) | What unused seeds found |

@@ -64,3 +64,26 @@ fn replaced_control_nodes_that_still_run_make_no_second_log() {
 fn receipts_of_replaced_workers_that_still_run_save_no_bid_that_is_then_lost() {
     assert_eq!(split_with_replaced(Some(0), true).took("shard-rebuilding"), 3);
 }
+
+/// A life that it began would be missing from its successor's disk, which would make the operator a faulty one.
+#[test]
+fn a_replaced_worker_that_reaches_its_control_node_does_not_take_its_shard_back() {
+    let workload = Arbitrary { rounds: 8, auctions: 2, members: 2, ..Arbitrary::default() };
+    let scenario = Scenario::calm().deploying(LANE, |interface| workload.generate(interface)).unwrap();
+    let node = Node { operator: OperatorId(0), worker: Some(0) };
+    let script = async |cluster: &Cluster| {
+        while cluster.bidders.lock().is_empty() || !cluster.has_rejoined(node.operator).await {
+            cluster.world.sleep(Duration::from_millis(100)).await;
+        }
+        let replaced = cluster.replace(node);
+        while !cluster.has_rejoined(node.operator).await {
+            cluster.world.sleep(Duration::from_millis(100)).await;
+        }
+        let mut all_but_the_successor = cluster.members();
+        all_but_the_successor.retain(|member| !matches!(member, Member::Node(other) if *other == node));
+        cluster.mislead(vec![replaced], &all_but_the_successor, Duration::from_secs(8)).await;
+    };
+    let staged = stage(0, scenario, script).unwrap();
+    assert_eq!(staged.took("shard-rebuilding"), 1);
+    assert!(staged.took("replaced-worker-refused") > 0);
+}

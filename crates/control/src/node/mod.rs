@@ -6,6 +6,7 @@ mod motions;
 mod publishing;
 mod rejoining;
 mod seals;
+mod succession;
 mod workers;
 
 use crate::{

@@ -3,7 +3,7 @@
 //! A worker is fed only once the control node has caught up. Its feed starts with all that it needs, so a
 //! broken link loses nothing.
 
-use super::Node;
+use super::{Node, succession::Succession};
 use crate::{
     Error, Seat,
     door::WorkerLink,
@@ -47,6 +47,7 @@ struct Worker {
     heard: Time,
     serving: BTreeSet<Post>,
     counters: Counters,
+    succession: Succession,
 }
 
 struct Feeding {
@@ -67,6 +68,14 @@ impl Feeding {
 impl Worker {
     fn is_alive(&self, now: Time) -> bool {
         self.link.as_ref().is_some_and(|link| !link.started || now.since(self.heard) < SILENCE_MAX)
+    }
+
+    fn health(&self, now: Time, lost_after: Duration) -> Health {
+        match now.since(self.heard) {
+            _ if self.is_alive(now) => Health::Alive,
+            silence if silence < lost_after.max(2 * SILENCE_MAX) => Health::Awaited,
+            _ => Health::Lost,
+        }
     }
 
     fn fed(&mut self) -> Option<&mut Feeding> {
@@ -103,8 +112,14 @@ impl Workers {
 
     fn enrol(&mut self, address: &str, now: Time) -> usize {
         self.all.iter().position(|worker| worker.address == address).unwrap_or_else(|| {
-            let (serving, counters) = Default::default();
-            self.all.push(Worker { address: address.into(), link: None, heard: now, serving, counters });
+            self.all.push(Worker {
+                address: address.into(),
+                link: None,
+                heard: now,
+                serving: BTreeSet::new(),
+                counters: Counters::default(),
+                succession: Succession::default(),
+            });
             self.all.len() - 1
         })
     }
@@ -167,12 +182,7 @@ impl Workers {
     }
 
     fn health(&self, now: Time, lost_after: Duration) -> Vec<(&str, Health)> {
-        let health = |worker: &Worker| match now.since(worker.heard) {
-            _ if worker.is_alive(now) => Health::Alive,
-            silence if silence < lost_after.max(2 * SILENCE_MAX) => Health::Awaited,
-            _ => Health::Lost,
-        };
-        self.all.iter().map(|worker| (&*worker.address, health(worker))).collect()
+        self.all.iter().map(|worker| (&*worker.address, worker.health(now, lost_after))).collect()
     }
 }
 
@@ -181,7 +191,15 @@ impl Node {
         let now = self.seat.host.now();
         let index = self.workers.enrol(&address, now);
         let worker = &mut self.workers.all[index];
-        // A process that has been replaced may still be calling, but a link that came later always wins.
+        let lost_after = Duration::from_millis(self.seat.config.policy.worker_lost_ms);
+        let is_lost = matches!(worker.health(now, lost_after), Health::Lost);
+        if worker.succession.is_replaced(process) && !is_lost {
+            // It gets no feed, so it gives up on this link after a while and calls again.
+            tracing::warn!(path = "replaced-worker-refused", address, "a replaced worker still runs");
+            return;
+        }
+        worker.succession.note_call(process);
+        // An old link's greeting may come late, but a link that came later always wins.
         if worker.link.as_ref().is_none_or(|link| link.number < number) {
             tracing::info!(address, "a worker has connected");
             worker.link = Some(Feeding { number, process, sender, sequence: 0, started: false });
@@ -243,6 +261,11 @@ impl Node {
         let Some(index) = self.workers.all.iter().position(is_sender) else { return Ok(()) };
         let worker = &mut self.workers.all[index];
         worker.heard = self.seat.host.now();
+        if let Some(link) = &worker.link
+            && report.is_some()
+        {
+            worker.succession.note_report(link.process);
+        }
         match report {
             None => worker.link = None,
             Some(Report::Hello { .. }) => {}
