@@ -16,13 +16,13 @@ use std::{
     time::Duration,
 };
 
+/// A workload is played whole, however much memory that takes.
+const UNLIMITED_MIB: u64 = 1 << 30;
+
 /// Play a workload through real clients, on a cluster of real processes
 ///
 /// Starts the operators on this machine, deploys the program, sends every bid from its party's own client,
 /// and stops the operators. DIR gets results.jsonl, agreed/, history.jsonl, record/ and report.json.
-/// A workload is played whole, however much memory that takes.
-const UNLIMITED_MIB: u64 = 1 << 30;
-
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
     /// The program
