@@ -3,7 +3,7 @@
 
 Each is a full Tidewater load, with equivocators and planted winners, played by `bulkhead-lab run` and then checked
 by history.py and `bulkhead audit`. A run that fails keeps its folder. Exits as history.py does: with 1 if a promise
-is broken, and with 3 if only `timely` is.
+is broken, and with 3 if only one that depends on speed is.
 """
 import argparse
 import re
@@ -14,8 +14,10 @@ import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from datetime import datetime
 from pathlib import Path
 
+import budget
 from plant import flood, plant
 
 CHECKS = Path(__file__).resolve().parent
@@ -24,8 +26,9 @@ WINDOW_S = 15
 PATIENCE_S = 120
 COMEBACK_S = 5
 SMALL = "--auctions 40 --bids 30 --carriers 8 --shippers 12 --sheets 40"
-FAULT = re.compile(r"([a-z-]+):(\w+)(?:\.\d+)?(?:@(-?[\d.]+)(?:\+([\d.]+))?)?")
-CHEATS = {"lie", "omit", "two-faced", "silent"}
+FAULT = re.compile(r"([a-z-]+):([\w,]+)(?:\.\d+)?(?:@(-?[\d.]+)(?:\+([\d.]+))?)?")
+CHEATS = {"lie", "omit", "two-faced", "silent", "false-outage"}
+FAR = "--rtt-ms 60 --mbit 1000"
 
 
 @dataclass
@@ -42,6 +45,8 @@ class Schedule:
     outage: bool = False
     bids: int = 200
     flooded: bool = False
+    # The rounds whose rush the faults surely break, as in 0,1.
+    must_move: str = ""
 
     def parsed(self):
         """Each fault as (kind, operator, start, end), with times in seconds from the first close or None."""
@@ -82,10 +87,35 @@ SCHEDULES = [
     Schedule("three-paused", "tender", 2, each("pause", (1, 2, 6), "@-0.4+5"), many_faulty=True, outage=True),
     Schedule("all-killed-in-the-rush", "lane", 2, each("kill", range(7), "@-0.4+3"), many_faulty=True, outage=True),
     Schedule("all-killed-in-clearing", "capacity", 2, each("kill", range(7), "@0.2+2"), many_faulty=True, outage=True),
-    Schedule("dark-in-the-rush", "lane", 1, each("kill", range(7), "@-20+15"), window_s=60, many_faulty=True, outage=True),
+    Schedule("dark-in-the-rush", "lane", 1, each("kill", range(7), "@-20+15"), window_s=60, many_faulty=True, outage=True,
+             must_move="0"),
     Schedule("all-killed-early", "market", 2, each("kill", range(7), "@-10+1"), many_faulty=True, outage=True),
     Schedule("power-cut-and-wipe", "lane", 2, each("kill", range(6), "@-0.4+2") + " wipe:6@-0.4+2", many_faulty=True),
     Schedule("restart-with-two-dead", "lane", 2, "kill:0 kill:1 kill:2@-0.4+1", many_faulty=True),
+    Schedule("two-partitioned", "lane", 2, "partition:2,5@-4+8"),
+    Schedule("false-outages", "lane", 2, "false-outage:1 false-outage:4"),
+    Schedule("stalled-and-liar", "lane", 2, "stall:leader@0 lie:6@0.1"),
+    Schedule("partitioned", "lane", 2, "partition:0,1,2@-5+10", many_faulty=True, outage=True, must_move="0"),
+    Schedule("paused-for-three-rounds", "tender", 4, "pause:1,3,4@-5+38", many_faulty=True, outage=True, must_move="0"),
+    Schedule("blackout-in-the-rush", "lane", 2, "blackout:all@-3+5", many_faulty=True, outage=True, must_move="0"),
+    Schedule("blackout-in-clearing", "capacity", 1, "blackout:all@0.7+3", many_faulty=True, outage=True),
+    Schedule("state-and-wipes", "budget", 4, "lie:0 wipe:2@0.1+1 wipe:2.1@14+1 rollback:2@30.1+1", "--workers 3"),
+    Schedule("state-and-blackout", "budget", 4, "blackout:all@15.2+3", "--workers 2", many_faulty=True, outage=True),
+    # At 60 ms the compiler uses wide gates and folded openings. The computation starts 0.2 s after the close on a
+    # quiet machine and 2 s on a busy one, and lasts for seconds, so the faults are staggered.
+    Schedule("far-kills", "lane", 2, "kill:1@0.6+2 kill:4@2+2 kill:1@16.1+1 kill:4@18+1", FAR),
+    Schedule("far-liar-and-wipes", "lane", 2, "lie:2 wipe:5@0.8+1 wipe:5@17+1", FAR),
+    Schedule("far-liars-midway", "capacity", 1, "lie:0@0.8 lie:6@2.5", FAR),
+    Schedule("far-cold-and-two-faced", "market", 1, "two-faced:3 rollback:1@3+1", f"{FAR} --cold"),
+    # Pools are lost just before the seals, so the operators differ on which circuits are prepared.
+    Schedule("far-pools-lost", "lane", 2, "wipe:1@-2+0.5 kill:2@-1.5+0.5 kill:1@12+0.5 kill:2@16+0.5", FAR),
+    Schedule("far-stalled-twice", "lane", 2, "stall:leader@0 stall:leader@0", FAR),
+    Schedule("far-all-killed", "lane", 2, "lie:3 kill:all@1.2+2", FAR, many_faulty=True, outage=True),
+    Schedule("far-blackout", "lane", 1, "blackout:all@1.2+3", FAR, many_faulty=True, outage=True),
+    Schedule("far-partitioned", "lane", 2, "partition:1,4,6@-5+10", FAR, many_faulty=True, outage=True, must_move="0"),
+    Schedule("far-split-midway", "capacity", 1, "lie:2 partition:0,2,5@2.5+4", FAR, many_faulty=True, outage=True),
+    Schedule("far-long-rush", "lane", 1, "lie:5 kill:leader@0", FAR, window_s=60),
+    Schedule("far-state", "budget", 4, "lie:4 wipe:6@0.8+1 kill:6@16.5+1 wipe:6@31+1", f"{FAR} --workers 2"),
 ]
 
 
@@ -100,29 +130,62 @@ def call(command, log):
 
 def write_workload(schedule, folder, small):
     seed = sum(schedule.name.encode())
-    options = f"--rule {schedule.rule} --rounds {schedule.rounds} --equivocate 0.0005 --seed {seed} "
+    rule = "tender" if schedule.rule == "budget" else schedule.rule
+    options = f"--rule {rule} --rounds {schedule.rounds} --equivocate 0.0005 --seed {seed} "
     options += SMALL if small else f"--bids {schedule.bids}"
     subprocess.run([sys.executable, ROOT / "acceptance/generate.py", folder, *options.split()], check=True)
     moments = [moment for _, _, *times in schedule.parsed() for moment in times if moment is not None]
     plant(folder, schedule.window_s or WINDOW_S, moments, seed)
     if schedule.flooded:
         flood(folder, seed)
+    if schedule.rule == "budget":
+        budget.convert(folder, seed)
 
 
 def conditions(schedule, struck_us, out):
     """What history.py is told of the run."""
     faults = list(schedule.parsed())
     options = ["--many-faulty"] * schedule.many_faulty
-    for option, kinds in ("--cheaters", CHEATS), ("--must-name", {"lie"}):
-        if operators := [operator for kind, operator, _, _ in faults if kind in kinds]:
-            options += [option, ",".join(operators)]
+    cheaters = [operator for kind, operator, _, _ in faults if kind in CHEATS]
+    if cheaters:
+        options += ["--cheaters", ",".join(cheaters)]
+    # One that begins to lie after the close may find nobody who still needs its shares.
+    liars = [operator for kind, operator, start, _ in faults if kind == "lie" and start is None]
+    if liars:
+        options += ["--must-name", ",".join(liars)]
+    if schedule.must_move:
+        options += ["--must-move", schedule.must_move]
+    kinds = {kind for kind, *_ in faults}
+    if schedule.outage and "partition" in kinds:
+        options.append("--partitioned")
+    if schedule.outage and "blackout" in kinds:
+        options.append("--silent")
     if schedule.outage:
         with open(out / "history.jsonl") as history:
             close_us = next(int(found[1]) for line in history if (found := re.search(r'"close_us":(\d+)', line)))
         # A fault is logged as it is dealt, and needs a moment to take hold. None ends before its time.
-        end_us = close_us + int(1e6 * min(end for *_, end in faults))
+        end_us = close_us + int(1e6 * min(end for *_, end in faults if end is not None))
         options += ["--outage", f"{max(struck_us) + 300_000}..{end_us}"]
     return options
+
+
+def logged(out, pattern):
+    """The time of each line of the nodes' logs that has the pattern, in Unix microseconds, and the pattern's groups."""
+    for log in out.glob("disks/*/*.log"):
+        for found in re.finditer(rf"^(\S+)Z .*{pattern}", log.read_text(), re.MULTILINE):
+            yield datetime.fromisoformat(f"{found[1]}+00:00").timestamp() * 1e6, found.groups()[1:]
+
+
+def count_midway(struck_us, out):
+    """How many faults struck between a round's choice of circuits and its publication."""
+    started_us = {}
+    published_us = {}
+    for at_us, round_ in sorted(logged(out, r"chose the circuits .*shard=d0-r(\d+)")):
+        started_us.setdefault(round_, at_us)
+    for at_us, round_ in sorted(logged(out, r"published window=d0-r(\d+)")):
+        published_us.setdefault(round_, at_us)
+    spans = [(start_us, published_us.get(round_, start_us)) for round_, start_us in started_us.items()]
+    return sum(any(start_us < at_us < end_us for start_us, end_us in spans) for at_us in struck_us)
 
 
 def try_schedule(schedule, folder, arguments):
@@ -136,11 +199,15 @@ def try_schedule(schedule, folder, arguments):
     if code:
         return "BROKEN", f"the run failed: {said[-400:]}"
     struck_us = [int(at) for at in re.findall(r"strikes .* at=(\d+)", said)]
-    if len(struck_us) != len(faults):
-        return "BROKEN", f"only {len(struck_us)} of {len(faults)} faults struck"
+    # A stall lies in wait for a leader, who logs it.
+    struck = len(struck_us) + len(list(logged(out, "cheated: stalled the view")))
+    if struck != len(faults):
+        return "BROKEN", f"only {struck} of {len(faults)} faults struck"
     audit_code, audit_said = call([arguments.bin / "bulkhead", "audit", out], log)
     history = [sys.executable, CHECKS / "history.py", out, "--workload", workload, *window]
     code, said = call(history + conditions(schedule, struck_us, out), log)
+    if FAR in schedule.options:
+        said += f", {count_midway(struck_us, out)} faults in mid-computation"
     if audit_code:
         return "BROKEN", f"the audit failed: {audit_said[-400:]}\n{said}"
     return {0: "ok", 3: "SLOW"}.get(code, "BROKEN"), said
@@ -169,7 +236,7 @@ def main():
     with ThreadPoolExecutor(arguments.jobs) as pool:
         verdicts = list(pool.map(report, [schedule for schedule in SCHEDULES if schedule.name in arguments.only]))
     slow, broken = verdicts.count("SLOW"), verdicts.count("BROKEN")
-    print(f"{verdicts.count('ok')} kept every promise, {slow} broke only `timely`, {broken} broke another")
+    print(f"{verdicts.count('ok')} kept every promise, {slow} broke only one of speed, {broken} broke another")
     if slow or broken:
         print(f"their folders are in {base}")
     elif not arguments.out:

@@ -2,22 +2,27 @@
 """Holds the folder of a `bulkhead run` against the promises of PROMISES.md.
 
 It was written from the documents and not from the code. It believes nothing that the run says of itself: what was
-saved is worked out again from the receipts, and the right results come from acceptance/oracle.py. Signatures are
-left to `bulkhead audit`.
+saved is worked out again from the receipts, and the right results come from acceptance/oracle.py or budget.py.
+Signatures are left to `bulkhead audit`.
 
-Exits with 1 if a promise is broken, and with 3 if only `timely` is, which a slow machine can break by itself.
+Exits with 1 if a promise is broken, and with 3 if only `timely` or `prompt_after_a_power_cut` is, which a slow
+machine can break by itself.
 """
 import argparse
 import csv
 import gc
 import json
 import os
+import re
 import subprocess
 import sys
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
+from datetime import datetime
 from functools import cached_property
 from pathlib import Path
+
+import budget
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "acceptance"))
 import oracle  # noqa: E402
@@ -26,6 +31,10 @@ OPERATORS, QUORUM, SOME_HONEST = 7, 5, 3
 SECOND_US = 1_000_000
 NAME_DIGITS = 16
 NO_HEAD = "0" * NAME_DIGITS
+LEAST_TIME_MAX_S = 15
+MOVES_MAX = 3
+PROMPT_US = 3 * SECOND_US
+SPEED_RULES = {"timely", "prompt_after_a_power_cut"}
 
 
 @dataclass
@@ -38,6 +47,12 @@ class Conditions:
     must_name: frozenset = frozenset()
     many_faulty: bool = False
     outage_us: tuple | None = None
+    # The outage is between operators only, so bidders still reach all of them.
+    partitioned: bool = False
+    # The outage is a power cut that closed no connection.
+    silent: bool = False
+    # The rounds whose rush an outage surely broke.
+    must_move: frozenset = frozenset()
 
 
 @dataclass
@@ -57,10 +72,15 @@ def read_lines(path):
         return [json.loads(line) | {"line": number} for number, line in enumerate(file)]
 
 
+def read_program(folder):
+    return json.loads((folder / "workload.json").read_text())["program"]
+
+
 def read_bids(folder):
     """A workload's rows, as {bid: [at_ms]}. A bid is (round, auction, input, party, slot, version, fields)."""
     bids = defaultdict(list)
-    for name in oracle.RULES[json.loads((folder / "workload.json").read_text())["program"]][1]:
+    program = read_program(folder)
+    for name in budget.INPUTS if program == "budget" else oracle.RULES[program][1]:
         with open(folder / f"{name}.csv", newline="") as file:
             rows = csv.reader(file)
             columns = next(rows)[6:]
@@ -80,12 +100,14 @@ def place(event):
 
 
 class Run:
-    """A run's folder, read and indexed. The four rules have one stage, so a round is a window."""
+    """A run's folder, read and indexed. The rules that it knows have one stage, so a round is a window."""
 
     def __init__(self, folder, conditions):
         self.folder, self.conditions = folder, conditions
+        self.has_state = read_program(folder / "agreed") == "budget"
         # The oracle is a quarter of the work, so it runs meanwhile.
-        self.oracle = subprocess.Popen([sys.executable, oracle.__file__, folder / "agreed"], stdout=subprocess.PIPE)
+        script = budget.__file__ if self.has_state else oracle.__file__
+        self.oracle = subprocess.Popen([sys.executable, script, folder / "agreed"], stdout=subprocess.PIPE)
         self.events = defaultdict(list)
         for event in read_lines(folder / "history.jsonl"):
             self.events[event["event"]].append(event)
@@ -119,7 +141,12 @@ class Run:
         """The bids on each sheet that was sent, in the form of `read_bids`."""
 
         def bid(sent, row):
-            fields = None if row.get("withdrawn") else tuple(sorted(row["value"].items()))
+            if row.get("withdrawn"):
+                fields = None
+            elif isinstance(row["value"], dict):
+                fields = tuple(sorted(row["value"].items()))
+            else:
+                fields = (("value", row["value"]),)
             return sent["round"], row["auction"], row["input"], sent["party"], row["slot"], row["version"], fields
 
         return {sent["sheet"]: [bid(sent, row) for row in sent["bids"]] for sent in self.events["sent"]}
@@ -176,6 +203,25 @@ class Run:
             if round_ in self.close_us and event["at_us"] <= self.first_news_us.get(round_, event["at_us"]):
                 moved[round_] = max(event["moved_to_us"] - self.close_us[round_], moved.get(round_, 0))
         return moved
+
+    def last_close_us(self, round_):
+        return self.close_us[round_] + self.moved_us.get(round_, 0)
+
+    @cached_property
+    def least_time_us(self):
+        return min(LEAST_TIME_MAX_S, self.conditions.window_s / 2) * SECOND_US
+
+    @cached_property
+    def logged_us(self):
+        """By round, when each operator first logged that it is published, the earliest first."""
+        logged = defaultdict(list)
+        for log in self.folder.glob("disks/*/control.log"):
+            first = {}
+            for stamp, round_ in re.findall(r"^(\S+)Z .* published window=d\d+-r(\d+)", log.read_text(), re.MULTILINE):
+                first.setdefault(int(round_), datetime.fromisoformat(f"{stamp}+00:00").timestamp() * SECOND_US)
+            for round_, at_us in first.items():
+                logged[round_].append(at_us)
+        return {round_: sorted(times) for round_, times in logged.items()}
 
     @cached_property
     def workload(self):
@@ -382,14 +428,78 @@ def published_in_order(run):
 
 @rule
 def never_guessed(run):
-    """While no bidder can reach five operators, no new sheet is saved and no round that closes is published."""
+    """While no five operators can talk, no round that closes is published. If bidders cannot reach five either, no
+    new sheet is saved."""
     start_us, end_us = run.conditions.outage_us or (0, 0)
     for name, sheet in run.sheets.items():
+        if run.conditions.partitioned:
+            break
         if sheet.sent and sheet.saved and start_us < sheet.sent["at_us"] and sheet.saved["at_us"] < end_us:
             yield f"sheet {name} was saved without a quorum"
     for round_, news_us in run.first_news_us.items():
         if start_us < run.close_us[round_] and news_us < end_us:
             yield f"round {round_} was published without a quorum"
+
+
+@rule
+def an_outage_moves_the_close(run):
+    """A rush that an outage broke is given again in full, three times at most, and later windows keep their least
+    time. A close that bidders were told of is kept, unless cheaters help to seal."""
+    conditions = run.conditions
+    for round_ in sorted(conditions.must_move):
+        if round_ not in run.moved_us:
+            yield f"an outage broke the rush of round {round_}, and no bidder was told of a new close"
+        elif conditions.outage_us and run.last_close_us(round_) < conditions.outage_us[1] + run.least_time_us:
+            yield f"round {round_} closed less than its least time after the outage"
+    # Later windows are also pushed back by each move before them, and each shard has moves of its own.
+    closes = {event["moved_to_us"] for event in run.events["moved"] if event["round"] == 0}
+    if len(closes) > MOVES_MAX * sum(run.round_of(shard) == 0 for shard in run.shards):
+        yield f"the close of round 0 moved {len(closes)} times"
+    if conditions.cheaters or not conditions.window_s:
+        return
+    for round_, news_us in run.first_news_us.items():
+        if round_ in run.moved_us and news_us < run.last_close_us(round_):
+            yield f"results of round {round_} were out before the close that bidders were told"
+        if round_ - 1 in run.moved_us and news_us < run.last_close_us(round_ - 1) + run.least_time_us:
+            yield f"round {round_} closed less than its least time after the round before"
+
+
+@rule
+def prompt_after_a_power_cut(run):
+    """After a silent power cut, each bidder has its results within 3 s of the cluster. The cluster has them once
+    five operators have logged them, or any bidder has them."""
+    if not run.conditions.silent:
+        return
+    waiting = [event for event in run.events["published"] if event["at_us"] > run.conditions.outage_us[1]]
+    for round_ in sorted({event["round"] for event in waiting}):
+        heard = [event for event in waiting if event["round"] == round_]
+        cluster_us = min(event["at_us"] for event in heard)
+        logged = run.logged_us.get(round_, [])
+        # What was logged before the power came back says nothing of when the cluster could serve it again.
+        if len(logged) >= QUORUM and logged[QUORUM - 1] > run.conditions.outage_us[1]:
+            cluster_us = min(cluster_us, logged[QUORUM - 1])
+        for event in heard:
+            behind_us = event["at_us"] - cluster_us
+            if behind_us > PROMPT_US:
+                yield f"{event['party']} had round {round_} {behind_us / SECOND_US:.2f} s after the cluster"
+
+
+@rule
+def state_follows_its_key(run):
+    """In `budget`, what the buyer is told is left under a key is what it was last told, plus its saved deposit, less
+    the price. This needs no oracle."""
+    if not run.has_state:
+        return
+    deposits = {bid[:2]: dict(bid[-1])["value"] for bid in run.saved_bids if bid[2] == "deposit"}
+    told = {place(event): event.get("private") or {} for event in run.events["result"] if event["party"] == budget.BUYER}
+    left = defaultdict(int)
+    for auction, parameters in sorted(run.listed.items()):
+        key = parameters["order"]
+        outputs = told.get(auction, {})
+        due = left[key] + deposits.get(auction, 0) - outputs.get("price", 0)
+        if outputs.get("left") != due:
+            yield f"key {key} has {outputs.get('left')} left after auction {auction}, not {due}"
+        left[key] = outputs.get("left", due)
 
 
 @rule
@@ -438,7 +548,12 @@ def timely(run):
             due_us = min(due_us, run.due_us(round_, max(moments)))
         early_us = run.close_us[round_] - due_us
         if early_us >= SECOND_US or not run.conditions.window_s:
-            yield f"sheet {name}, due {early_us / SECOND_US:.2f} s before the close of round {round_}, is not agreed"
+            # A client that was itself far behind points to an overloaded machine.
+            lag_us = sheet.sent["at_us"] - due_us
+            yield (
+                f"sheet {name}, due {early_us / SECOND_US:.2f} s before the close of round {round_}, is not agreed. "
+                f"Its client sent it {lag_us / SECOND_US:.2f} s after it was due"
+            )
 
 
 def breaches(run):
@@ -456,7 +571,7 @@ def summary(run):
 
 
 def main():
-    def operators(text):
+    def numbers(text):
         return frozenset(map(int, text.split(",")))
 
     def interval(text):
@@ -466,10 +581,13 @@ def main():
     parser.add_argument("folder", type=Path, help="the run's --out")
     parser.add_argument("--workload", type=Path, help="what the run was given to play")
     parser.add_argument("--window", type=float, dest="window_s", help="the run's --window, if it had one")
-    parser.add_argument("--cheaters", type=operators, default=frozenset(), help="operators that cheated, as in 2,5")
-    parser.add_argument("--must-name", type=operators, default=frozenset(), help="those that did so provably")
+    parser.add_argument("--cheaters", type=numbers, default=frozenset(), help="operators that cheated, as in 2,5")
+    parser.add_argument("--must-name", type=numbers, default=frozenset(), help="those that did so provably")
     parser.add_argument("--many-faulty", action="store_true", help="more than two were faulty at some time")
     parser.add_argument("--outage", type=interval, dest="outage_us", metavar="A..B", help="no quorum, in Unix us")
+    parser.add_argument("--partitioned", action="store_true", help="in the outage, bidders still reached everyone")
+    parser.add_argument("--silent", action="store_true", help="the outage was a power cut that closed no connection")
+    parser.add_argument("--must-move", type=numbers, default=frozenset(), help="rounds whose rush an outage broke")
     arguments = vars(parser.parse_args())
 
     gc.disable()  # Millions of small objects and no cycles: collecting only takes time.
@@ -480,7 +598,7 @@ def main():
         for sentence in sentences[:3]:
             print(f"    {sentence[:300]}")
     print(f"{len(RULES) - len(found)} of {len(RULES)} rules hold: {summary(run)}", flush=True)
-    os._exit(0 if not found else 3 if found.keys() == {"timely"} else 1)  # Freeing them one by one takes seconds.
+    os._exit(0 if not found else 3 if found.keys() <= SPEED_RULES else 1)  # Freeing them one by one takes seconds.
 
 
 if __name__ == "__main__":

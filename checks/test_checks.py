@@ -10,8 +10,10 @@ import sys
 import tempfile
 import unittest
 from dataclasses import replace
+from datetime import datetime, timezone
 from pathlib import Path
 
+import budget
 import history
 import plant
 from history import oracle
@@ -123,6 +125,41 @@ def late_despite_a_move(doctor):
     doctor.assume(many_faulty=True)
 
 
+def move(doctor, round_, by_us):
+    """Bidders were told in good time that a close by the clock had moved."""
+    doctor.assume(window_s=10, workload=None, many_faulty=True)
+    doctor.add("moved", at_us=0, round=round_, moved_to_us=doctor.last("closes", round=round_)["close_us"] + by_us)
+
+
+def moved_too_little(doctor):
+    move(doctor, 0, 4_999_999)
+    doctor.assume(must_move=frozenset([0]), outage_us=(0, doctor.last("closes", round=0)["close_us"]))
+
+
+def moved_four_times(doctor):
+    for by_us in range(1, 5):
+        move(doctor, 0, by_us)
+
+
+def next_round_cut_short(doctor):
+    move(doctor, 0, 1)
+    doctor.last("excerpt", round=1).update(at_us=doctor.last("closes", round=0)["close_us"] + 5_000_000)
+
+
+def one_bidder_left_waiting(doctor):
+    doctor.assume(silent=True, outage_us=(0, 1))
+    doctor.last("published")["at_us"] += history.PROMPT_US + 1
+
+
+def all_bidders_left_waiting(doctor):
+    doctor.assume(silent=True, outage_us=(0, 1))
+    logged = datetime.fromtimestamp(doctor.last("published", round=0)["at_us"] / 1e6 - 4, timezone.utc)
+    for operator in range(history.QUORUM):
+        folder = doctor.folder / f"disks/operator-{operator}"
+        folder.mkdir(parents=True)
+        (folder / "control.log").write_text(f"{logged:%Y-%m-%dT%H:%M:%S.%f}Z  INFO node: published window=d0-r0-s0")
+
+
 def sealed_twice(doctor):
     again = doctor.last("sent") | {"sheet": "f" * 16}
     doctor.events += [again, doctor.last("saved") | {"sheet": again["sheet"]}]
@@ -193,6 +230,14 @@ DOCTORINGS = [
     ("published_in_order", "auctions in order", lambda d: d.edit("results.jsonl", reversed)),
     ("never_guessed", "saved without", lambda d: d.assume(outage_us=(0, 2**60))),
     ("never_guessed", "published without", lambda d: d.assume(outage_us=(0, 2**60))),
+    ("never_guessed", "published without", lambda d: d.assume(outage_us=(0, 2**60), partitioned=True)),
+    ("an_outage_moves_the_close", "no bidder was told", lambda d: d.assume(must_move=frozenset([0]))),
+    ("an_outage_moves_the_close", "least time after the outage", moved_too_little),
+    ("an_outage_moves_the_close", "moved 4 times", moved_four_times),
+    ("an_outage_moves_the_close", "before the close that bidders were told", lambda d: move(d, 1, 2**40)),
+    ("an_outage_moves_the_close", "least time after the round before", next_round_cut_short),
+    ("prompt_after_a_power_cut", "after the cluster", one_bidder_left_waiting),
+    ("prompt_after_a_power_cut", "had round 0", all_bidders_left_waiting),
     ("nothing_crashes", "crashed", lambda d: d.report(crashed=["operator-1"])),
     ("nothing_crashes", "a panic", panic_logged),
     ("report_is_true", "bids_saved", lambda d: d.report(bids_saved=1)),
@@ -206,12 +251,34 @@ DOCTORINGS = [
 ]
 
 
+def state_not_carried(doctor):
+    """Two auctions are given one new key, so the second should have begun with what the first left."""
+    told = doctor.all("result", party=budget.BUYER, round=0)
+    richest = max(told, key=lambda event: event["private"]["left"])
+    doctor.last("listed", round=0, auction=richest["auction"])["parameters"]["order"] = -1
+    doctor.last("listed", round=1)["parameters"]["order"] = -1
+
+
+STATE_DOCTORINGS = [
+    ("state_follows_its_key", "key -1 has", state_not_carried),
+    ("state_follows_its_key", "has None left", lambda d: d.drop([d.last("result", party=budget.BUYER)])),
+    ("private_outputs_are_exact", "learnt", lambda d: d.last("result", party=budget.BUYER)["private"].update(left=-1)),
+]
+
+
 class History(unittest.TestCase):
+    program = "lane"
+    doctorings = DOCTORINGS
+
+    @staticmethod
+    def write_workload(folder):
+        generate(folder, "--equivocate 0.03")
+
     @classmethod
     def setUpClass(cls):
         cls.scratch = Path(cls.enterClassContext(tempfile.TemporaryDirectory()))
-        generate(cls.scratch / "workload", "--equivocate 0.03")
-        run = [BIN / "bulkhead", "run", ROOT / "examples/lane.bh", cls.scratch / "workload"]
+        cls.write_workload(cls.scratch / "workload")
+        run = [BIN / "bulkhead", "run", ROOT / f"examples/{cls.program}.bh", cls.scratch / "workload"]
         subprocess.run([*run, "--out", cls.scratch / "run"], check=True, capture_output=True)
 
     def breaches_after(self, doctoring):
@@ -225,7 +292,7 @@ class History(unittest.TestCase):
         self.assertEqual(self.breaches_after(lambda _: None), {})
 
     def test_each_doctoring_breaks_its_rule(self):
-        for name, words, doctoring in DOCTORINGS:
+        for name, words, doctoring in self.doctorings:
             with self.subTest(rule=name, words=words):
                 self.assertIn(words, "\n".join(self.breaches_after(doctoring).get(name, [])[:1000]))
 
@@ -234,9 +301,26 @@ class History(unittest.TestCase):
         self.assertFalse(broken & {"timely", "every_sheet_is_settled", "saved_is_never_lost"})
 
     def test_each_rule_is_doctored_and_documented(self):
-        self.assertEqual({name for name, _, _ in DOCTORINGS}, set(history.RULES))
+        self.assertEqual({name for name, _, _ in DOCTORINGS + STATE_DOCTORINGS}, set(history.RULES))
         promises = (ROOT / "checks/PROMISES.md").read_text()
         self.assertEqual([name for name in history.RULES if f"`{name}`" not in promises], [])
+
+
+class HistoryWithState(History):
+    program = "budget"
+    doctorings = STATE_DOCTORINGS
+
+    @staticmethod
+    def write_workload(folder):
+        generate(folder, "--rule tender --rounds 4 --equivocate 0.03")
+        budget.convert(folder)
+
+    def test_state_kept_by_number_would_change_results(self):
+        copy = Path(tempfile.mkdtemp(dir=self.scratch))
+        shutil.copytree(self.scratch / "workload", copy, dirs_exist_ok=True)
+        by_number = [[round_, auction, auction] for round_, auction in history.read_auctions(copy)]
+        budget.write_table(copy / "auctions.csv", [["round", "auction", "order"], *by_number])
+        self.assertNotEqual(list(budget.results(copy)), list(budget.results(self.scratch / "workload")))
 
 
 class Plants(unittest.TestCase):
