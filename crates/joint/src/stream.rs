@@ -250,6 +250,7 @@ impl Joint for Stream {
         }
 
         let vectors = fill_vectors(pieces, most_groups);
+        tracing::trace!(stream = self.number, layer = self.exchanges, vectors = vectors.len(), "began a layer");
         let window = window(&self.shared.context);
         let mut unsent = vectors.iter();
         for pieces in &vectors {
@@ -264,6 +265,7 @@ impl Joint for Stream {
             let opened = self.receive().await;
             self.finish_pieces(pieces, &opened, &layer, &mut outcome).await;
         }
+        tracing::trace!(stream = self.number, layer = self.exchanges, "finished a layer");
         outcome.revealed.truncate(layer.reveal.words());
         outcome
     }
