@@ -94,6 +94,9 @@ stop() {
         awk -v tick="$(getconf CLK_TCK)" '{ printf "cpu_s=%.1f ", ($14 + $15) / tick }' "/proc/$process/stat"
         awk '/VmHWM/ { printf "rss_mb=%d\n", $2 / 1000 }' "/proc/$process/status"
         kill -KILL "$process"
+        # The next start needs its port, which a large process takes a moment to give up.
+        while grep -qF "$disks/$1/" "/proc/$process/cmdline" 2>/dev/null; do sleep 0.1; done
+        sleep 0.5
     done
     rm "$list"
     grep -h 'cheated: stalled' "$out/control-$1.log" || true

@@ -1,7 +1,7 @@
 //! What a stage will cost, and which shape of circuit makes that least.
 
 use crate::{Batch, Engine, Error, Seat, Shape};
-use bulkhead_compiler::Compiled;
+use bulkhead_compiler::{Compiled, Network};
 use bulkhead_language::{
     interface::{Giver, Input},
     scalar::Scalar,
@@ -114,7 +114,9 @@ impl Engine {
             in_sample.saturating_mul(weight).div_ceil(sample.iter().sum())
         };
         let joint = self.clone().with_shape(shape).dry_run(stage, sample, count).unwrap_or_default();
-        let sent_bits = scale(joint.ands + joint.opened_bits);
+        // Openings are folded to half their size on any link that is slower than the default.
+        let is_folded = self.compiled.options.network.megabits_per_second < Network::default().megabits_per_second;
+        let sent_bits = scale(joint.ands + if is_folded { joint.opened_bits / 2 } else { joint.opened_bits });
         Estimate {
             and_gates: scale(joint.ands),
             exchanges: joint.exchanges,
