@@ -118,3 +118,4 @@ If you read only five, read 01, 21, 33, 40 and 71.
 | [143](143-an-idle-log-rests.md) | An idle log rests |
 | [144](144-an-independent-attack-on-the-changes-for-speed.md) | An independent attack on the changes for speed |
 | [147](147-what-unused-seeds-found.md) | What unused seeds found |
+| [146](146-two-rules-written-after-the-tuning.md) | Two rules written after the tuning |
