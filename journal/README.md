@@ -3,7 +3,7 @@
 One file for each decision: the problem, what was tried, the figures, and the wrong guesses. A figure is from the day that it was
 written. Those for the code as it stands are in [docs/performance.md](../docs/performance.md).
 
-If you read only five, read 01, 21, 33, 40 and 71.
+If you read only five, read 01, 40, 71, 100 and 125.
 
 | | the protocol |
 | --- | --- |
@@ -18,9 +18,6 @@ If you read only five, read 01, 21, 33, 40 and 71.
 | [15](15-labels-without-listing-anyone.md) | Labels that list nobody |
 | [16](16-three-cuts.md) | Choosing mechanisms by three minimum cuts, with no solver |
 | [17](17-attacking-the-checker.md) | Attacking the checker with random programs |
-| [103](103-what-a-bidder-may-compute.md) | What a bidder may compute, now that one has bid in a rival's name |
-| [104](104-open-bids.md) | Open bids that are endorsed as if they were sealed |
-| [105](105-a-constant-that-became-a-secret.md) | A constant that became a secret, so that a sorted list could not be released |
 
 | | circuits |
 | --- | --- |
@@ -44,9 +41,6 @@ If you read only five, read 01, 21, 33, 40 and 71.
 | [42](42-founding.md) | Agreeing on seeds before there is a log |
 | [43](43-coming-back-and-moving.md) | Telling an old disk from a current one, and moving a shard |
 | [44](44-five-voters-and-lost-frames.md) | Five voters on a lossy network, and a mend that passed the failing seeds and was half of one |
-| [100](100-consensus-epochs.md) | A consensus epoch for each life of a control node |
-| [101](101-looking-for-the-forks-siblings.md) | Looking for the fork's siblings |
-| [102](102-two-risks-said-aloud.md) | Two risks, said aloud |
 
 | | speed and scale |
 | --- | --- |
@@ -63,9 +57,6 @@ If you read only five, read 01, 21, 33, 40 and 71.
 | [62](62-a-cluster-on-one-machine.md) | A cluster on one machine, its record, and its load |
 | [63](63-a-worker-that-stays-behind.md) | A worker that falls behind, and stays there |
 | [85](85-the-bidders-agent.md) | The bidder's agent and its page |
-| [111](111-keys-that-outlive-the-seeds.md) | Keys that outlive the seeds |
-| [112](112-results-in-pages.md) | Results in pages |
-| [113](113-a-power-cut-that-nobody-hears.md) | A power cut that nobody hears |
 
 | | breaking the cluster |
 | --- | --- |
@@ -87,35 +78,59 @@ If you read only five, read 01, 21, 33, 40 and 71.
 | [94](94-three-paths-from-a-fresh-clone.md) | Three paths, from a fresh clone |
 | [95](95-reading-it-as-a-newcomer.md) | Reading it as a newcomer |
 | [96](96-the-last-check.md) | The last check |
-| [120](120-an-outage-moves-the-close.md) | An outage moves the close |
-| [121](121-late-bids-through-cheaters-books.md) | Late bids through cheaters' books |
-| [114](114-no-quota-loses-a-saved-sheet.md) | No quota loses a saved sheet |
+
+| | mending what an outside attack broke |
+| --- | --- |
+| [100](100-consensus-epochs.md) | A consensus epoch for each life of a control node |
+| [101](101-looking-for-the-forks-siblings.md) | Looking for the fork's siblings |
+| [102](102-two-risks-said-aloud.md) | Two risks, said aloud |
+| [103](103-what-a-bidder-may-compute.md) | What a bidder may compute, now that one has bid in a rival's name |
+| [104](104-open-bids.md) | Open bids that are endorsed as if they were sealed |
+| [105](105-a-constant-that-became-a-secret.md) | A constant that became a secret, so that a sorted list could not be released |
 | [106](106-a-validator-that-agreed-with-itself.md) | A validator that agreed with itself |
-| [109](109-state-belongs-to-a-key.md) | State belongs to a key |
-| [110](110-a-retired-rule.md) | A retired rule |
 | [107](107-what-a-release-is-and-who-sways-it.md) | What a release is, and who can sway it |
 | [108](108-checks-that-did-not-check.md) | Checks that did not check |
+| [109](109-state-belongs-to-a-key.md) | State belongs to a key |
+| [110](110-a-retired-rule.md) | A retired rule |
+| [111](111-keys-that-outlive-the-seeds.md) | Keys that outlive the seeds |
+| [112](112-results-in-pages.md) | Results in pages |
+| [113](113-a-power-cut-that-nobody-hears.md) | A power cut that nobody hears |
+| [114](114-no-quota-loses-a-saved-sheet.md) | No quota loses a saved sheet |
+| [115](115-no-round-is-too-large.md) | No round is too large |
 | [117](117-what-a-peer-can-take-from-the-host.md) | What a peer can take from the host |
 | [118](118-a-budget-for-decoding.md) | A budget for decoding, and two smaller holes |
 | [119](119-a-model-that-runs-the-real-intake.md) | A model that runs the real intake |
-| [115](115-no-round-is-too-large.md) | No round is too large |
+| [120](120-an-outage-moves-the-close.md) | An outage moves the close |
+| [121](121-late-bids-through-cheaters-books.md) | Late bids through cheaters' books |
 | [122](122-attacking-the-compilers-mends.md) | Attacking the compiler's mends |
-| [134](134-one-hop-to-the-bidder.md) | One hop from computed to verified |
+| [123](123-an-independent-attack-on-the-runtime.md) | An independent attack on the runtime's mends |
 | [124](124-four-loose-ends.md) | Four loose ends |
+
+| | a second after the close, 60 ms apart |
+| --- | --- |
+| [125](125-wide-gates.md) | Wide gates |
+| [126](126-heats-for-each-list-and-a-shorter-ending.md) | Heats for each list, and a shorter ending |
+| [127](127-a-pool-for-each-template.md) | A pool for each template, and circuits for an empty one |
+| [130](130-folded-openings.md) | Folded openings |
+| [131](131-queues-and-slow-start.md) | A queue is not a loss, and an idle link is not ready |
+| [132](132-five-hops-to-agree.md) | Five hops from the close to the agreed set |
+| [133](133-how-long-to-wait-for-a-leader.md) | How long to wait for a leader |
+| [134](134-one-hop-to-the-bidder.md) | One hop from computed to verified |
 | [135](135-what-a-bidder-is-sent.md) | What a bidder is sent, and one huge sheet |
 | [136](136-a-lab-where-everyone-is-apart.md) | A lab where everyone is apart |
 | [137](137-forecasting-the-wait.md) | Forecasting the wait |
-| [132](132-five-hops-to-agree.md) | Five hops from the close to the agreed set |
-| [133](133-how-long-to-wait-for-a-leader.md) | How long to wait for a leader |
-| [123](123-an-independent-attack-on-the-runtime.md) | An independent attack on the runtime's mends |
-| [130](130-folded-openings.md) | Folded openings |
-| [131](131-queues-and-slow-start.md) | A queue is not a loss, and an idle link is not ready |
 | [138](138-sums-and-searches-in-fewer-exchanges.md) | Sums and searches in fewer exchanges |
 | [139](139-division-finds-and-indices.md) | Division, finds and indices in fewer exchanges |
-| [142](142-commit-on-an-interval.md) | Commit on an interval |
+
+| | the cost of each bid |
+| --- | --- |
 | [140](140-quiet-bidders.md) | Quiet bidders |
 | [141](141-players-like-real-bidders.md) | Players that behave like real bidders |
+| [142](142-commit-on-an-interval.md) | Commit on an interval |
 | [143](143-an-idle-log-rests.md) | An idle log rests |
+
+| | checks of all that |
+| --- | --- |
 | [144](144-an-independent-attack-on-the-changes-for-speed.md) | An independent attack on the changes for speed |
 | [147](147-what-unused-seeds-found.md) | What unused seeds found |
 | [146](146-two-rules-written-after-the-tuning.md) | Two rules written after the tuning |

@@ -115,7 +115,8 @@ impl Engine {
         };
         let joint = self.clone().with_shape(shape).dry_run(stage, sample, count).unwrap_or_default();
         // Openings are folded to half their size on any link that is slower than the default.
-        let is_folded = self.compiled.options.network.megabits_per_second < Network::default().megabits_per_second;
+        let is_folded =
+            self.compiled.options.network.megabits_per_second < Network::default().megabits_per_second;
         let sent_bits = scale(joint.ands + if is_folded { joint.opened_bits / 2 } else { joint.opened_bits });
         Estimate {
             and_gates: scale(joint.ands),

@@ -250,7 +250,12 @@ impl Joint for Stream {
         }
 
         let vectors = fill_vectors(pieces, most_groups);
-        tracing::trace!(stream = self.number, layer = self.exchanges, vectors = vectors.len(), "began a layer");
+        tracing::trace!(
+            stream = self.number,
+            layer = self.exchanges,
+            vectors = vectors.len(),
+            "began a layer"
+        );
         let window = window(&self.shared.context);
         let mut unsent = vectors.iter();
         for pieces in &vectors {

@@ -106,6 +106,20 @@ fn lane_is_within_half_again_of_a_circuit_made_by_hand() {
     assert!(small <= 141 && shallow <= 220 && exchanges <= 75, "{small}, {shallow}, {exchanges}");
 }
 
+/// One stream's part of a normal round, between operators who are 60 ms apart.
+#[test]
+fn lane_takes_at_most_26_exchanges_and_far_fewer_products_when_none_is_prepared() {
+    let network = bulkhead_compiler::Network { round_trip_micros: 60_000, megabits_per_second: 1_000 };
+    let options = bulkhead_compiler::Options { network, ..Default::default() };
+    let prepared = Engine::new(bulkhead_compiler::compile(&rule("lane"), options).unwrap().into());
+    let workload = traffic(&prepared, 250);
+    let quick = rehearse(&prepared, &workload).unwrap();
+    let thrifty = rehearse(&prepared.unprepared(), &workload).unwrap();
+    assert!(quick.joints[0].exchanges <= 26, "{}", quick.joints[0].exchanges);
+    assert!(2 * thrifty.joints[0].ands < quick.joints[0].ands);
+    assert_eq!(compare(&quick.lines, &thrifty.lines), []);
+}
+
 #[test]
 fn tender_takes_one_opening_and_no_ands() {
     assert_eq!(cost("tender", Shape::SMALL), (0, 1));

@@ -89,6 +89,28 @@ fn a_bid_that_does_not_match_its_commitment_is_dropped_and_anyone_can_check() {
     }
 }
 
+/// Peers see how much an operator prepares. Here the work follows a released value, which in a rehearsal would
+/// come from the operator's own shares.
+#[test]
+fn what_a_rehearsal_asks_for_does_not_depend_on_shares() {
+    let source = "committee 7 tolerating 2;
+        family Carrier;
+        program gated() {
+            input offers: [{ open: bool, price: u32 }] from Carrier {read: sender, trust: sender};
+            let offers = endorse offers to {trust: all};
+            let shown = offers.map(|offer| { open: declassify offer.open to {read: all}, price: offer.price });
+            let lowest = shown.group_by(|offer| offer.open).map(|(_, alike)| alike.map(|it| it.price).min().or(0));
+            output total to all = declassify lowest.sum() to {read: all};
+        }";
+    let engine = engine(source, false).with_shape(bulkhead_engine::Shape::WIDEST);
+    let plan = bulkhead_workload::Arbitrary { rounds: 1, auctions: 40, members: 9, ..Default::default() };
+    let batch = engine.batch_of(&plan.generate(engine.interface()), WINDOW).unwrap();
+    let mut other_shares = batch.clone();
+    other_shares.inputs[0].sealed[0].fill(0xff);
+    let usage = engine.usage_of(batch).unwrap();
+    assert_eq!(Some(usage), engine.usage_of(other_shares));
+}
+
 #[test]
 fn a_table_of_the_wrong_length_is_refused() {
     let (engine, _, batch) = round("lane");

@@ -1,0 +1,74 @@
+//! Which circuits clear a window follows from the seals in the log, and never from an operator's own pool.
+//!
+//! Every staged run also checks each result against the central program, and that no operator ever sends two
+//! different vectors under one name.
+
+#![expect(clippy::unwrap_used, reason = "a test fails by panicking")]
+
+use bulkhead_compiler::Network;
+use bulkhead_joint::wire::Message as Joint;
+use bulkhead_lab::{
+    intercept::{Insider, Line, Meddler, Message},
+    simulate::{Scenario, Staged, stage},
+};
+use bulkhead_workload::Arbitrary;
+
+const LANE: &str = include_str!("../../../examples/lane.bh");
+const APART: Network = Network { round_trip_micros: 60_000, megabits_per_second: 1_000 };
+
+fn scenario() -> Scenario {
+    let plan = Arbitrary { rounds: 1, auctions: 6, members: 4, ..Arbitrary::default() };
+    Scenario::calm().deploying_on(APART, LANE, |interface| plan.generate(interface)).unwrap()
+}
+
+/// What the seals of the round with bids say of their signers' pools.
+fn percents(staged: &Staged) -> Vec<u8> {
+    let (record, _) = &staged.audits[0];
+    record.shards[0].seals.iter().map(|seal| seal.statement.prepared_percent).collect()
+}
+
+#[test]
+fn the_pool_is_ready_by_the_close_and_no_stream_waits_for_it() {
+    let staged = stage(0, scenario(), async |_| {}).unwrap();
+    assert_eq!(percents(&staged), [100; 5]);
+    assert_eq!(staged.took("wide-prepared"), 7);
+    assert_eq!(staged.took("joint-pool-dry"), 0);
+}
+
+#[test]
+fn with_empty_pools_everyone_takes_the_circuits_that_need_fewer_products() {
+    let mut scenario = scenario();
+    scenario.policy.cold = true;
+    let staged = stage(1, scenario, async |_| {}).unwrap();
+    assert_eq!(percents(&staged), [0; 5]);
+    assert_eq!(staged.took("wide-prepared"), 0);
+    assert!(staged.took("wide-unprepared") >= 7 && staged.took("joint-pool-dry") > 0);
+}
+
+/// Keeps all products from operators 0 and 1 until they have begun to compute.
+#[derive(Default)]
+struct EmptyPools {
+    has_begun: bool,
+}
+
+impl Meddler for EmptyPools {
+    fn outgoing(&mut self, _: &mut Insider, _: &Line, message: Message) -> Vec<Message> {
+        self.has_begun |= matches!(message, Message::Joint(_, Joint::Vector { .. }));
+        vec![message]
+    }
+
+    fn incoming(&mut self, insider: &mut Insider, _: &Line, message: Message) -> Vec<Message> {
+        let is_block = matches!(message, Message::Joint(_, Joint::Block { .. }));
+        if is_block && insider.me.0 < 2 && !self.has_begun { Vec::new() } else { vec![message] }
+    }
+}
+
+/// If they chose by their own pools, they would put the others' masks on other gates.
+#[test]
+fn operators_with_empty_pools_take_the_circuits_that_the_log_chose() {
+    let mut scenario = scenario();
+    scenario.meddlers.push(Box::new(|| Box::new(EmptyPools::default())));
+    let staged = stage(2, scenario, async |_| {}).unwrap();
+    assert!(staged.took("joint-pool-dry") > 0);
+    assert_eq!(staged.took("wide-prepared"), 7);
+}
