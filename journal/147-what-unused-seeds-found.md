@@ -4,7 +4,7 @@ After the changes of journals 100 to 144, the simulator ran seeds from 2,000,000
 A seed repeats only on the commit that found it, so each cause gets a staged test.
 
 ## A replaced worker took its shard back
-**Seeds 2,000,239, 2,000,256 and 2,000,268 at `4a6ea15`.** Each was stuck for good, with two operators serving nothing. No result was wrong and no bid was lost.
+**Seeds 2,000,239, 256, 268, 598, 802 and 910 at `4a6ea15`:** six in a thousand. Each was stuck for good, with too few operators serving a shard. No result was wrong and no bid was lost.
 
 **The cause.** A worker had been replaced while it was only cut off. Later it reached its control node, from which its successor was then cut off. The control node
 fed whichever process had called last. So the old one began a new life, and was then switched off. The successor's disk now lacked a life, and had to be rebuilt
@@ -14,10 +14,15 @@ dead operator as the third, neither could find five whole books.
 **The options.**
 - Let a recovery go on with four whole books and one that is being rebuilt. That ends the wait, but two cheaters and two lost disks could then lose a saved bid.
 - Have a displaced worker wait longer before it takes the shard back. That misses seed 2,000,256, where the old process was still announcing its first life.
-- Keep a replaced process out for good. A control node that has restarted cannot tell which of two is the newer, and might keep out the one that lives.
-- Keep it out until its successor counts as lost (`control::node::succession`). This was chosen: by then the shard would leave the successor's disk anyway.
+- Keep a replaced process out for good. Then a second process that is started by mistake, and stopped again, would lock the right one out.
+- Keep out a process that first called before the one that now reports, until that one counts as lost. This was the first mend, and it fell short twice.
+  In seed 2,000,598 the old process had been replaced while its control node was down, so it called last and passed for the newer. And a worker may count as lost
+  after six seconds, which is too soon for a step that costs a disk and has no handover of journals.
+- Have each process say how old it is, and keep out the older for as long as the younger has reported in the last minute (`control::node::succession`). This was chosen.
+  Ages come from a stopwatch that `Host` now offers: by the clock, a restart on a machine whose clock was set back would look like a replaced process.
 
 `a_replaced_worker_that_reaches_its_control_node_does_not_take_its_shard_back` counted three rebuilt lives before the mend, and counts one now.
+`nor_does_one_that_its_control_node_has_never_heard_from` failed with the first mend.
 
-**What remains.** If the successor is out of reach for longer than `worker_lost_ms`, or the control node restarts and hears the successor first, the old process
+**What remains.** If the successor is out of reach for over a minute, or the control node restarts and hears only the old process, that one
 still gets the shard. Switching it off then counts as losing a disk.

@@ -33,6 +33,7 @@ pub enum Pool {
 
 pub trait Scheduler: Send + Sync {
     fn now(&self) -> Time;
+    fn stopwatch(&self) -> Duration;
     fn sleep(&self, span: Duration) -> Sleep;
     fn spawn(&self, pool: Pool, task: BoxFuture<'static, ()>);
     fn parallelism(&self) -> usize;

@@ -72,6 +72,11 @@ impl Host {
         self.backends().scheduler.now()
     }
 
+    /// The time since some moment before this process began. Setting the clock does not change it.
+    pub fn stopwatch(&self) -> Duration {
+        self.backends().scheduler.stopwatch()
+    }
+
     /// The span counts from this call, not from the first poll.
     pub fn sleep(&self, span: Duration) -> Sleep {
         self.backends().scheduler.sleep(span)

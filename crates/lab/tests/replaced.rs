@@ -65,9 +65,9 @@ fn receipts_of_replaced_workers_that_still_run_save_no_bid_that_is_then_lost() {
     assert_eq!(split_with_replaced(Some(0), true).took("shard-rebuilding"), 3);
 }
 
-/// A life that it began would be missing from its successor's disk, which would make the operator a faulty one.
-#[test]
-fn a_replaced_worker_that_reaches_its_control_node_does_not_take_its_shard_back() {
+/// Operator 0's worker is replaced. Later the old process reaches everybody, and its successor nobody. A life that
+/// it began then would be missing from the successor's disk, which would make the operator a faulty one.
+fn only_the_successor_begins_a_life(control_node_restarts: bool) {
     let workload = Arbitrary { rounds: 8, auctions: 2, members: 2, ..Arbitrary::default() };
     let scenario = Scenario::calm().deploying(LANE, |interface| workload.generate(interface)).unwrap();
     let node = Node { operator: OperatorId(0), worker: Some(0) };
@@ -76,6 +76,9 @@ fn a_replaced_worker_that_reaches_its_control_node_does_not_take_its_shard_back(
             cluster.world.sleep(Duration::from_millis(100)).await;
         }
         let replaced = cluster.replace(node);
+        if control_node_restarts {
+            cluster.boot(&Member::Node(Node { worker: None, ..node }));
+        }
         while !cluster.has_rejoined(node.operator).await {
             cluster.world.sleep(Duration::from_millis(100)).await;
         }
@@ -86,4 +89,14 @@ fn a_replaced_worker_that_reaches_its_control_node_does_not_take_its_shard_back(
     let staged = stage(0, scenario, script).unwrap();
     assert_eq!(staged.took("shard-rebuilding"), 1);
     assert!(staged.took("replaced-worker-refused") > 0);
+}
+
+#[test]
+fn a_replaced_worker_that_reaches_its_control_node_does_not_take_its_shard_back() {
+    only_the_successor_begins_a_life(false);
+}
+
+#[test]
+fn nor_does_one_that_its_control_node_has_never_heard_from() {
+    only_the_successor_begins_a_life(true);
 }

@@ -11,6 +11,7 @@ use crate::{
 use bulkhead_primitives::{Certificate, DeploymentId, Digest, Epoch, OperatorId, Window};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use std::time::Duration;
 
 /// From the control node. Holds seeds, so it cannot be printed.
 #[derive(Clone, Serialize, Deserialize)]
@@ -69,8 +70,8 @@ pub enum Served {
 /// From the worker.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum Report {
-    /// The first message on a link. `process` is new each time that the worker starts.
-    Hello { address: String, process: Digest },
+    /// The first message on a link. `process` is new each time that the worker starts, which was `age` ago.
+    Hello { address: String, process: Digest, age: Duration },
     /// For the log. Sent again until it shows in the feed.
     Submit(Entry),
     /// What this worker has computed itself. Sent again until the window is published.

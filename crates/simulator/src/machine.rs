@@ -174,6 +174,10 @@ impl Scheduler for Core {
         Time { unix_micros: unix_micros.saturating_add_signed(self.skew_micros.load(Relaxed)) }
     }
 
+    fn stopwatch(&self) -> Duration {
+        self.executor.elapsed()
+    }
+
     fn sleep(&self, span: Duration) -> Sleep {
         Box::pin(self.executor.timer(span))
     }

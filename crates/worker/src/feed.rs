@@ -29,7 +29,10 @@ struct Subscription {
     host: Host,
     control: String,
     key: SecretKey,
-    hello: Report,
+    address: String,
+    process: Digest,
+    /// What the stopwatch showed when this process started.
+    started: Duration,
     link: Option<Link>,
     sequence: u64,
     early: BTreeMap<u64, Feed>,
@@ -59,7 +62,9 @@ impl Subscription {
         self.link = self.host.timeout(SILENCE, connecting).await.and_then(Result::ok);
         self.sequence = 0;
         if let Some(link) = &self.link {
-            link.sender.send(codec::encode(&self.hello));
+            let age = self.host.stopwatch().saturating_sub(self.started);
+            let hello = Report::Hello { address: self.address.clone(), process: self.process, age };
+            link.sender.send(codec::encode(&hello));
         }
     }
 
@@ -108,12 +113,13 @@ pub struct Follower {
 impl Follower {
     /// Waits until the control node has a ledger to give.
     pub async fn start(host: Host, config: Config, key: SecretKey) -> (Arc<Worker>, Self) {
-        let hello = Report::Hello { address: config.address.clone(), process: Digest(host.rng().random()) };
         let mut subscription = Subscription {
             host: host.clone(),
             control: config.control.clone(),
             key: key.clone(),
-            hello,
+            address: config.address.clone(),
+            process: Digest(host.rng().random()),
+            started: host.stopwatch(),
             link: None,
             sequence: 0,
             early: BTreeMap::new(),

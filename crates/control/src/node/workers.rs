@@ -70,14 +70,6 @@ impl Worker {
         self.link.as_ref().is_some_and(|link| !link.started || now.since(self.heard) < SILENCE_MAX)
     }
 
-    fn health(&self, now: Time, lost_after: Duration) -> Health {
-        match now.since(self.heard) {
-            _ if self.is_alive(now) => Health::Alive,
-            silence if silence < lost_after.max(2 * SILENCE_MAX) => Health::Awaited,
-            _ => Health::Lost,
-        }
-    }
-
     fn fed(&mut self) -> Option<&mut Feeding> {
         self.link.as_mut().filter(|link| link.started)
     }
@@ -182,23 +174,27 @@ impl Workers {
     }
 
     fn health(&self, now: Time, lost_after: Duration) -> Vec<(&str, Health)> {
-        self.all.iter().map(|worker| (&*worker.address, worker.health(now, lost_after))).collect()
+        let health = |worker: &Worker| match now.since(worker.heard) {
+            _ if worker.is_alive(now) => Health::Alive,
+            silence if silence < lost_after.max(2 * SILENCE_MAX) => Health::Awaited,
+            _ => Health::Lost,
+        };
+        self.all.iter().map(|worker| (&*worker.address, health(worker))).collect()
     }
 }
 
 impl Node {
-    pub(super) fn welcome(&mut self, WorkerLink { number, address, process, sender }: WorkerLink) {
+    pub(super) fn welcome(&mut self, WorkerLink { number, address, process, age, sender }: WorkerLink) {
         let now = self.seat.host.now();
         let index = self.workers.enrol(&address, now);
         let worker = &mut self.workers.all[index];
-        let lost_after = Duration::from_millis(self.seat.config.policy.worker_lost_ms);
-        let is_lost = matches!(worker.health(now, lost_after), Health::Lost);
-        if worker.succession.is_replaced(process) && !is_lost {
+        let stopwatch = self.seat.host.stopwatch();
+        worker.succession.note_call(process, age, stopwatch);
+        if worker.succession.keeps_out(process, stopwatch) {
             // It gets no feed, so it gives up on this link after a while and calls again.
             tracing::warn!(path = "replaced-worker-refused", address, "a replaced worker still runs");
             return;
         }
-        worker.succession.note_call(process);
         // An old link's greeting may come late, but a link that came later always wins.
         if worker.link.as_ref().is_none_or(|link| link.number < number) {
             tracing::info!(address, "a worker has connected");
@@ -264,7 +260,7 @@ impl Node {
         if let Some(link) = &worker.link
             && report.is_some()
         {
-            worker.succession.note_report(link.process);
+            worker.succession.note_report(link.process, self.seat.host.stopwatch());
         }
         match report {
             None => worker.link = None,

@@ -44,12 +44,14 @@ pub enum Conduct {
 
 pub async fn run(host: Host, me: OperatorId, address: String, told: Arc<Mutex<Told>>) {
     let (key, process) = (operator_key(me), Digest(host.rng().random()));
+    let started = host.stopwatch();
     loop {
         host.sleep(Duration::from_millis(50)).await;
         let Ok(mut link) = host.connect(&format!("c{}:1", me.0), &key, key.public(), LIMITS).await else {
             continue;
         };
-        link.sender.send(codec::encode(&Report::Hello { address: address.clone(), process }));
+        let age = host.stopwatch() - started;
+        link.sender.send(codec::encode(&Report::Hello { address: address.clone(), process, age }));
         let (mut early, mut next, mut progress) = (BTreeMap::new(), 0u64, host.now());
         while let Some(Some(frame)) = host.timeout(Duration::from_secs(2), link.receiver.recv()).await {
             early.extend([codec::decode::<(u64, Feed)>(&frame).unwrap()]);

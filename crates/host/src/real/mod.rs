@@ -29,7 +29,7 @@ use std::{
     panic::{AssertUnwindSafe, resume_unwind},
     path::{Path, PathBuf},
     sync::Arc,
-    time::{Duration, SystemTime},
+    time::{Duration, Instant, SystemTime},
 };
 use tokio::{runtime, sync::Notify};
 
@@ -72,7 +72,8 @@ impl Runtime {
             .enable_all()
             .build()?;
         let heavy = HeavyPool::start(threads.heavy.max(1), light.handle())?;
-        let scheduler = Threaded { light: light.handle().clone(), heavy, panic: Arc::default() };
+        let scheduler =
+            Threaded { light: light.handle().clone(), heavy, panic: Arc::default(), started: Instant::now() };
         let disk = runtime::Builder::new_current_thread().thread_name("disk").build()?;
         let network = network::Tcp {
             names: names::Names::new(resolver),
@@ -151,6 +152,7 @@ pub fn open_file_limit() -> usize {
 }
 
 struct Threaded {
+    started: Instant,
     light: runtime::Handle,
     heavy: Arc<HeavyPool>,
     panic: Arc<FirstPanic>,
@@ -165,6 +167,10 @@ struct FirstPanic {
 impl Scheduler for Threaded {
     fn now(&self) -> Time {
         Time::default() + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+    }
+
+    fn stopwatch(&self) -> Duration {
+        self.started.elapsed()
     }
 
     fn sleep(&self, span: Duration) -> Sleep {
