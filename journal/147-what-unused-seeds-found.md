@@ -24,5 +24,10 @@ dead operator as the third, neither could find five whole books.
 `a_replaced_worker_that_reaches_its_control_node_does_not_take_its_shard_back` counted three rebuilt lives before the mend, and counts one now.
 `nor_does_one_that_its_control_node_has_never_heard_from` failed with the first mend.
 
+The first mend also did harm, which seeds 2,010,025, 146 and 185 showed at `0ff41d5`. A new control node heard the old process last, took it for the newer, and kept
+the true successor out for good. Ages cure that. Seed 2,010,185 then passed, but its log still showed the old process being fed: both had called before the
+control node had caught up, so neither had reported. Now an older process cannot take the place of a link that waits for its feed
+(`nor_does_one_that_calls_just_after_its_successor`).
+
 **What remains.** If the successor is out of reach for over a minute, or the control node restarts and hears only the old process, that one
 still gets the shard. Switching it off then counts as losing a disk.

@@ -100,3 +100,41 @@ fn a_replaced_worker_that_reaches_its_control_node_does_not_take_its_shard_back(
 fn nor_does_one_that_its_control_node_has_never_heard_from() {
     only_the_successor_begins_a_life(true);
 }
+
+/// Both call a control node that has just started, before it can feed either.
+#[test]
+fn nor_does_one_that_calls_just_after_its_successor() {
+    let workload = Arbitrary { rounds: 8, auctions: 2, members: 2, ..Arbitrary::default() };
+    let scenario = Scenario::calm().deploying(LANE, |interface| workload.generate(interface)).unwrap();
+    let node = Node { operator: OperatorId(0), worker: Some(0) };
+    let script = async |cluster: &Cluster| {
+        let world = &cluster.world;
+        while cluster.bidders.lock().is_empty() || !cluster.has_rejoined(node.operator).await {
+            world.sleep(Duration::from_millis(100)).await;
+        }
+        let old = cluster.replace(node).machine;
+        while !cluster.has_rejoined(node.operator).await {
+            world.sleep(Duration::from_millis(100)).await;
+        }
+        let member = Member::Node(Node { worker: None, ..node });
+        let control = cluster.machine(&member);
+        let peer = |operator| cluster.machine(&Member::Node(Node { operator, worker: None }));
+        let peers: Vec<_> = (1..7).map(OperatorId).map(peer).collect();
+        for peer in &peers {
+            world.cut(peer, &control);
+        }
+        cluster.boot(&member);
+        world.sleep(Duration::from_millis(500)).await;
+        world.mend(&old, &control);
+        world.mend(&control, &old);
+        // A call that was lost in the cut takes this long to time out.
+        world.sleep(Duration::from_secs(5)).await;
+        for peer in &peers {
+            world.mend(peer, &control);
+        }
+    };
+    let staged = stage(0, scenario, script).unwrap();
+    assert_eq!(staged.took("displaced"), 0, "the old process was fed");
+    assert_eq!(staged.took("shard-rebuilding"), 1);
+    assert!(staged.took("replaced-worker-refused") > 0);
+}

@@ -50,8 +50,12 @@ impl Succession {
         if now.saturating_sub(reported) >= ABSENCE_MAX {
             return false;
         }
-        match (self.age(process, now), self.age(incumbent, now)) {
-            (Some(age), Some(incumbents_age)) => age > incumbents_age,
+        self.is_older(process, incumbent, now)
+    }
+
+    pub fn is_older(&self, process: Digest, other: Digest, now: Duration) -> bool {
+        match (self.age(process, now), self.age(other, now)) {
+            (Some(age), Some(others_age)) => age > others_age,
             _ => false,
         }
     }

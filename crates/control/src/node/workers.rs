@@ -190,7 +190,11 @@ impl Node {
         let worker = &mut self.workers.all[index];
         let stopwatch = self.seat.host.stopwatch();
         worker.succession.note_call(process, age, stopwatch);
-        if worker.succession.keeps_out(process, stopwatch) {
+        // A link that waits for its feed has had no chance to report.
+        let waiting = worker.link.as_ref().filter(|link| !link.started);
+        let is_behind_younger =
+            waiting.is_some_and(|link| worker.succession.is_older(process, link.process, stopwatch));
+        if is_behind_younger || worker.succession.keeps_out(process, stopwatch) {
             // It gets no feed, so it gives up on this link after a while and calls again.
             tracing::warn!(path = "replaced-worker-refused", address, "a replaced worker still runs");
             return;
