@@ -31,3 +31,13 @@ control node had caught up, so neither had reported. Now an older process cannot
 
 **What remains.** If the successor is out of reach for over a minute, or the control node restarts and hears only the old process, that one
 still gets the shard. Switching it off then counts as losing a disk.
+
+## A worker stayed with a replaced control node
+**Seed 2,020,147 at `fcfef3b`.** Rounds went on, but one operator never served again. Its worker had dialled while it could not reach the new control node, and had
+reached the old one. That one could reach no peer, so it never learnt of its successor, and its ticks kept the worker's link alive for good.
+
+Now a control node that has heard no quorum for five seconds stops its ticks. Its workers then dial again every five seconds, and so find whoever has the address.
+If that is the same node, the price is a fresh copy of the ledger. `a_worker_leaves_a_replaced_control_node_for_its_successor` failed before the mend.
+
+A first version also withheld ticks from the moment of starting until a quorum was heard. With it, the test of a power cut took 9.56 s against a limit of 9.5.
+A node that has only just started has no reason to think itself cut off, so the five seconds now count from its start.

@@ -138,3 +138,30 @@ fn nor_does_one_that_calls_just_after_its_successor() {
     assert_eq!(staged.took("shard-rebuilding"), 1);
     assert!(staged.took("replaced-worker-refused") > 0);
 }
+
+/// The old control node still reaches the worker and nobody else, so it has no news to give.
+#[test]
+fn a_worker_leaves_a_replaced_control_node_for_its_successor() {
+    let workload = Arbitrary { rounds: 8, auctions: 2, members: 2, ..Arbitrary::default() };
+    let scenario = Scenario::calm().deploying(LANE, |interface| workload.generate(interface)).unwrap();
+    let node = Node { operator: OperatorId(0), worker: None };
+    let script = async |cluster: &Cluster| {
+        let world = &cluster.world;
+        while cluster.bidders.lock().is_empty() || !cluster.has_rejoined(node.operator).await {
+            world.sleep(Duration::from_millis(100)).await;
+        }
+        let old = cluster.replace(node).machine;
+        let successor = cluster.machine(&Member::Node(node));
+        let worker = cluster.machine(&Member::Node(Node { worker: Some(0), ..node }));
+        world.mend(&worker, &old);
+        world.mend(&old, &worker);
+        world.cut(&worker, &successor);
+        world.sleep(Duration::from_secs(6)).await;
+        world.mend(&worker, &successor);
+        world.sleep(Duration::from_secs(15)).await;
+        let statuses = cluster.admin.statuses(Duration::from_secs(1)).await;
+        assert!(statuses[&node.operator].workers[0].alive, "the worker has stayed with the old control node");
+        tracing::info!(path = "checked");
+    };
+    assert_eq!(stage(0, scenario, script).unwrap().took("checked"), 1);
+}

@@ -52,7 +52,7 @@ pub enum Feed {
     Attested(Box<Attestation>),
     /// For a shard that this worker serves. Windows are published in order.
     Published(Box<Publication>),
-    /// About twice a second, so that a lost frame is soon missed.
+    /// About twice a second, so that a lost frame is soon missed. A control node that is cut off sends none.
     Tick,
 }
 

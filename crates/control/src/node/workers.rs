@@ -25,6 +25,8 @@ use std::{
 
 /// Workers report once a second, from when their feed starts.
 const SILENCE_MAX: Duration = Duration::from_secs(3);
+/// After this long without a quorum's standings, we take it that we are cut off.
+const CUT_OFF_AFTER: Duration = Duration::from_secs(5);
 const ADDRESS_BYTES_MAX: usize = 260;
 
 pub(super) struct Workers {
@@ -39,6 +41,8 @@ pub(super) struct Workers {
     mover: Mover,
     /// When we last looked the workers over.
     tended: Time,
+    /// By the stopwatch: when we last heard from a quorum, or else started.
+    last_in_touch: Duration,
 }
 
 struct Worker {
@@ -95,7 +99,9 @@ impl Workers {
     pub fn new(seat: &Seat, layout: &Layout) -> Self {
         let (fresh, closed) = Default::default();
         let (mover, tended) = (Mover::new(5 * seat.pulse()), seat.host.now());
-        let mut workers = Self { all: Vec::new(), deployments_placed: 0, fresh, closed, mover, tended };
+        let last_in_touch = seat.host.stopwatch();
+        let mut workers =
+            Self { all: Vec::new(), deployments_placed: 0, fresh, closed, mover, tended, last_in_touch };
         for address in seat.config.workers.iter().chain(layout.homes.values()) {
             workers.enrol(address, tended);
         }
@@ -353,11 +359,16 @@ impl Node {
         if now < last || now.since(last) > SILENCE_MAX + self.seat.pulse() {
             self.workers.all.iter_mut().for_each(|worker| worker.heard = now);
         }
-        self.workers
-            .all
-            .iter_mut()
-            .filter_map(|worker| worker.link.as_mut())
-            .for_each(|link| link.send(&Feed::Tick));
+        let stopwatch = self.seat.host.stopwatch();
+        if self.is_in_touch(now) {
+            self.workers.last_in_touch = stopwatch;
+        }
+        // If we are cut off, we may have been replaced. Without ticks our workers dial again, and find out.
+        if stopwatch.saturating_sub(self.workers.last_in_touch) < CUT_OFF_AFTER {
+            for link in self.workers.all.iter_mut().filter_map(|worker| worker.link.as_mut()) {
+                link.send(&Feed::Tick);
+            }
+        }
         let is_open = |window: &Window| {
             let stand = self.ledger.deployment(window.deployment).map(|deployment| deployment.stand(*window));
             matches!(stand, Some(Stand::Open | Stand::Future))
@@ -384,6 +395,11 @@ impl Node {
             }
         }
         self.announce_homes(&moved).await
+    }
+
+    fn is_in_touch(&self, now: Time) -> bool {
+        let heard = self.standings.values().filter(|(heard, _)| now.since(*heard) < SILENCE_MAX);
+        heard.count() + 1 >= self.seat.committee.quorum()
     }
 
     fn move_shards(&mut self, now: Time) -> Vec<Post> {
