@@ -9,6 +9,7 @@ APART = [
     ("Bulkhead, two lying", "bulkhead", "60ms-lying"),
     ("Bulkhead, a stalled leader and one dead", "bulkhead", "60ms-stalled"),
     ("Bulkhead, all healthy", "bulkhead", "60ms-healthy"),
+    ("before wide gates (d88db87), two dead", "d88db87", "60ms-dead"),
     ("its first working version, two dead", "baseline", "60ms-dead"),
     ("Bulkhead, 5x the bids, cold, two dead", "bulkhead", "60ms-5x-bids-dead"),
     ("Bulkhead, 5x the bids, cold, two lying", "bulkhead", "60ms-5x-bids-lying"),
@@ -17,17 +18,19 @@ APART = [
 TOGETHER = [
     ("Bulkhead, all healthy", "bulkhead", "healthy"),
     ("Bulkhead, two operators dead", "bulkhead", "dead"),
+    ("before wide gates (d88db87), two dead", "d88db87", "dead"),
     ("its first working version, two dead", "baseline", "dead"),
     ("MP-SPDZ, all healthy, whole run", "mp-spdz", "flat-out"),
 ]
 COSTS = [
     ("the central program, no secrecy", "bulkhead", "clear"),
     ("Bulkhead", "bulkhead", "flat-out"),
+    ("Bulkhead at b497f12", "first-version", "flat-out"),
     ("its first working version", "baseline", "flat-out"),
     ("everything secret-shared (--naive)", "bulkhead", "naive"),
     ("MP-SPDZ", "mp-spdz", "flat-out"),
 ]
-WIDTH, LEFT, RIGHT, ROW = 780, 270, 710, 22
+WIDTH, LEFT, RIGHT, ROW = 800, 300, 730, 22
 
 
 def text(x, y, words, extra=""):
@@ -63,6 +66,6 @@ def draw(runs):
     title = "From the close to a verified result (p99): 2,000 auctions, 400,000 bids, 60 ms apart at 1 Gbit/s"
     apart, top = panel(24, title, APART, runs, "result_ms", 1000)
     together, top = panel(top, "The same on one machine, with no delay", TOGETHER, runs, "result_ms", 1000)
-    costs, top = panel(top, "Processor time for that round, all seven operators together", COSTS, runs, "cpu_s", 1)
+    costs, top = panel(top, "Processor time for that round at full speed, no delay, all seven operators together", COSTS, runs, "cpu_s", 1)
     head = f'<svg xmlns="http://www.w3.org/2000/svg" width="{WIDTH}" height="{top - ROW}" font-family="sans-serif" font-size="13">'
     return "\n".join([head, '<rect width="100%" height="100%" fill="white"/>', *apart, *together, *costs, "</svg>\n"])

@@ -46,3 +46,13 @@ So the forecast is only as good as the pool.
 ## Over all the examples
 `benchmarks/depth.py` sets these estimates beside those of d88db87, at 60 ms. Over 26 programs the median of exchanges fell 2.76 times,
 opened bits rose by 9%, and products rose about 6.7 times. `lane` went from 61 exchanges to 21, and `capacity` from 819 to 156.
+
+## On a quiet machine
+Later, with folded openings counted, against full rounds at 60 ms. The forecast is for two dead. Only `lane` was timed so, and the others with two lying.
+
+| | forecast | measured |
+| --- | --- | --- |
+| `lane` | 1.12 s | 1.22 s |
+| `capacity` | 8.6 s | 9.3 s |
+| `market` | 8.8 s | 11.8 s |
+| `tender` | 0.79 s | 1.01 s |
