@@ -132,5 +132,6 @@ If you read only five, read 01, 40, 71, 100 and 125.
 | | checks of all that |
 | --- | --- |
 | [144](144-an-independent-attack-on-the-changes-for-speed.md) | An independent attack on the changes for speed |
+| [145](145-an-independent-check-of-the-new-promises.md) | An independent check of the new promises |
 | [147](147-what-unused-seeds-found.md) | What unused seeds found |
 | [146](146-two-rules-written-after-the-tuning.md) | Two rules written after the tuning |
