@@ -50,3 +50,7 @@ As before, it allows half of a 15 s window's sheets to be late. Only the two `lo
 ## Also found
 - The acceptance documents name `fleet`, `bulkhead test` and `bulkhead verify`. None is built.
 - A constant had slipped between `run` and its comment, so `--help` described it with another type's words. That is mended.
+
+## Afterwards
+`wiped-in-clearing` and `workers-in-clearing` ran once more at e0cae2a, on a much quieter machine, and kept all 19 rules, `timely` among them. That supports
+the explanation above, and does not undo the misses. A run of `far-long-rush` beside them was stopped before it gave a verdict.

@@ -41,3 +41,12 @@ If that is the same node, the price is a fresh copy of the ledger. `a_worker_lea
 
 A first version also withheld ticks from the moment of starting until a quorum was heard. With it, the test of a power cut took 9.56 s against a limit of 9.5.
 A node that has only just started has no reason to think itself cut off, so the five seconds now count from its start.
+
+## Where the sweep stands
+At `e0cae2a`, eight batches of 500 unused seeds ran to their end. 3,999 seeds passed and one failed. That is short of the 10,000 that were wanted.
+
+**Seed 2,036,538 is not mended.** It repeats in seconds with `bulkhead-lab simulate --seeds 2036538`, and ends as stuck. No bidder is waiting, all seven operators
+report that they are ready and serving, and rounds are published to the end. But the log never says that the faults have ended, and a replaced
+`operator-4/worker-0` is still dialling its control node, which refuses it every five seconds. The simulator switches such a process off only once it has
+seen the operator rejoin. So our guess is that `has_rejoined` never holds for operator 4. We have not found out whether the simulator or the operator is wrong about that.
+The run ends before the inspection of the record, so its results were not checked there.
