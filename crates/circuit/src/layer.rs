@@ -146,7 +146,8 @@ pub(crate) fn by_template(calls: Vec<Call>) -> BTreeMap<Template, Vec<Call>> {
 /// Lays shared nodes end to end, with no gap between them and zeros after the last.
 pub(crate) fn pack<'a>(nodes: impl Iterator<Item = (&'a Node, bool)> + Clone) -> Shares {
     let total = words(nodes.clone().map(|(node, _)| node.lanes).sum());
-    let (mut planes, mut length) = ([(); 3].map(|()| Vec::with_capacity(total)), 0);
+    let mut planes = [(); 3].map(|()| Vec::with_capacity(total));
+    let mut length = 0;
     for (node, inverted) in nodes {
         for ((to, from), flip) in planes.iter_mut().zip(node.planes()).zip([inverted, false, false]) {
             kernels::append(to, length, from, node.lanes, fill(flip));

@@ -153,7 +153,8 @@ impl Client {
             self.0.subscription.note_sheet(round);
             self.0.scribe.send(Errand::Note(round, Note::Sheet(sheet.clone()))).ok();
         }
-        let (mut commands, mut tickets) = (vec![Command::Post(fresh.clone())], Vec::new());
+        let mut commands = vec![Command::Post(fresh.clone())];
+        let mut tickets = Vec::new();
         for (sheet, orders) in orders_by_sheet {
             let (waiter, verdict) = oneshot::channel();
             commands.push(Command::Await(sheet, waiter));

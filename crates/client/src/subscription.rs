@@ -108,10 +108,15 @@ impl Subscription {
 impl State {
     fn judge(&self, open: Window, witnesses: usize) -> Option<Calendar> {
         // Newest first, or cheaters could side with what an operator said before its link died, and undo a change.
-        let (schedule, moves) = (witnesses..=self.claims.len()).find_map(|recent| {
+        let mut agreed = None;
+        for recent in witnesses..=self.claims.len() {
             let closes = self.claims[..recent].iter().map(|(_, claim)| (claim.schedule, &claim.moves));
-            repeated(closes, witnesses)
-        })?;
+            agreed = repeated(closes, witnesses);
+            if agreed.is_some() {
+                break;
+            }
+        }
+        let (schedule, moves) = agreed?;
         // On fewer words than these, cheaters could tell a bidder to stop bidding.
         let last_round = repeated(self.claims.iter().filter_map(|(_, claim)| claim.last_round), witnesses);
         let mut calendar = Calendar { open, schedule, moves: moves.clone(), last_round };

@@ -145,7 +145,9 @@ impl Intake {
             return;
         }
         // Even a peer whose hold we have no need of may need to learn that we have closed.
-        self.peers(ledger).for_each(|peer| self.send(peer, Message::Sealed(seal.clone())));
+        for peer in self.peers(ledger) {
+            self.send(peer, Message::Sealed(seal.clone()));
+        }
         self.assembly.submit_again();
     }
 

@@ -206,7 +206,9 @@ impl Making {
             self.stuck = true;
             let silent =
                 context.peers().filter(|&peer| self.finished && self.operators[peer].claim.is_none());
-            silent.for_each(|peer| self.chase(context, peer, Want::Claim));
+            for peer in silent {
+                self.chase(context, peer, Want::Claim);
+            }
         }
     }
 

@@ -89,7 +89,8 @@ impl Agent {
 
 #[test]
 fn the_guide_to_bidding_works() {
-    let (_turn, folder) = (Turn::take(), TempDir::new().unwrap());
+    let _turn = Turn::take();
+    let folder = TempDir::new().unwrap();
     let _demo =
         serve(bulkhead("demo --serve --out demo --auctions 20 --window 3600", &[]).current_dir(&folder));
     let code = |wanted| blocks(GUIDE).filter(|(kind, ..)| *kind == wanted).map(|it| it.2).collect::<String>();
@@ -169,7 +170,8 @@ fn only_its_owner_can_use_an_agent() {
 
 #[test]
 fn an_agent_loses_nothing_to_crashes_and_logs_no_bid() {
-    let (_turn, folder) = (Turn::take(), TempDir::new().unwrap());
+    let _turn = Turn::take();
+    let folder = TempDir::new().unwrap();
     let (cluster, log) = (folder.path().join("cluster"), folder.path().join("log"));
     let agent = Agent(cluster.join("bidders/carrier-0"));
     let up = || Running::up(bulkhead("up {} {}", &[&cluster, &example("tender")]));
@@ -249,7 +251,8 @@ fn a_bid_that_got_a_503_is_never_sent() {
 
 #[test]
 fn a_retired_rule_says_that_it_has_ended() {
-    let (_turn, folder) = (Turn::take(), TempDir::new().unwrap());
+    let _turn = Turn::take();
+    let folder = TempDir::new().unwrap();
     let _demo =
         serve(bulkhead("demo --serve --out demo --auctions 2 --window 3600", &[]).current_dir(&folder));
     let demo = folder.path().join("demo");

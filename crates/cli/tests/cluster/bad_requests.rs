@@ -97,7 +97,8 @@ fn peak_memory_bytes(process: &Running) -> Option<usize> {
 /// Set `BULKHEAD_REQUESTS` for more of them.
 #[test]
 fn bad_requests_harm_no_agent() {
-    let (_turn, folder) = (Turn::take(), TempDir::new().unwrap());
+    let _turn = Turn::take();
+    let folder = TempDir::new().unwrap();
     let agent = Agent(folder.path().join("bidders/carrier-0"));
     let _operators = Running::up(bulkhead("up {} {}", &[&folder.path(), &example("tender")]));
     let running = serve(&mut bulkhead("agent {}", &[&agent.0]));

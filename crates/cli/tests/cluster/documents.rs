@@ -44,7 +44,8 @@ fn type_in(folder: &Path, command: &str, shown: &str) {
 
 #[test]
 fn the_tutorial_works() {
-    let (_turn, folder) = (Turn::take(), tempfile::tempdir().unwrap());
+    let _turn = Turn::take();
+    let folder = tempfile::tempdir().unwrap();
     for (kind, file, text) in blocks(TUTORIAL) {
         let path = folder.path().join(file);
         match kind {
@@ -104,7 +105,8 @@ fn typed(folder: &Path, line: &str) -> Command {
 
 #[test]
 fn bidding_by_hand_works() {
-    let (_turn, folder) = (Turn::take(), tempfile::tempdir().unwrap());
+    let _turn = Turn::take();
+    let folder = tempfile::tempdir().unwrap();
     let (mut cluster, mut printed) = (None, String::new());
     for line in indented(RUNNING.split_once("## Bidding by hand").unwrap().1) {
         match line.starts_with("bulkhead up") {
@@ -117,7 +119,8 @@ fn bidding_by_hand_works() {
 
 #[test]
 fn an_example_runs_on_made_up_bids_that_replace_no_others() {
-    let (_turn, folder) = (Turn::take(), tempfile::tempdir().unwrap());
+    let _turn = Turn::take();
+    let folder = tempfile::tempdir().unwrap();
     let printed: String = indented(EXAMPLES).map(|line| typed(folder.path(), line).succeeds()).collect();
     assert!(printed.contains("auctions cleared"), "{printed}");
     let generate = indented(EXAMPLES).next().unwrap();

@@ -33,7 +33,9 @@ pub struct Ran {
 
 /// Runs a workload, and checks the results against the central program and the record against itself.
 pub fn run(file: &Path, workload: &Workload, options: &str) -> Ran {
-    let (_turn, folder, out) = (Turn::take(), TempDir::new().unwrap(), TempDir::new().unwrap());
+    let _turn = Turn::take();
+    let folder = TempDir::new().unwrap();
+    let out = TempDir::new().unwrap();
     workload.write(folder.path()).unwrap();
     let words = format!("run {{}} {{}} --out {{}} {options}");
     bulkhead(words.trim(), &[&file, &folder.path(), &out.path()]).succeeds();
@@ -124,7 +126,9 @@ fn a_market_with_more_parties_than_the_open_files_allow_is_played_in_turns() {
     let program = central(&lane);
     let sparse = Tidewater { auctions: 30, bids: 5, carriers: 30, shippers: 20, equivocate: 0.0, ..SMALL };
     let workload = sparse.generate(&program.interface).unwrap();
-    let (_turn, folder, out) = (Turn::take(), TempDir::new().unwrap(), TempDir::new().unwrap());
+    let _turn = Turn::take();
+    let folder = TempDir::new().unwrap();
+    let out = TempDir::new().unwrap();
     workload.write(folder.path()).unwrap();
 
     // The links of 50 parties alone would take 350 files.

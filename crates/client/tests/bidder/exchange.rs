@@ -177,7 +177,8 @@ fn boot(world: &World, cluster: &Cluster, operator: OperatorId, policy: Policy) 
         host.spawn(bulkhead_worker::run(host.clone(), config, key.clone())).detach();
     }
     let host = world.machine(&control).boot();
-    let (cluster, admin) = (cluster.clone(), admin_key().public().clone());
+    let cluster = cluster.clone();
+    let admin = admin_key().public().clone();
     let config = bulkhead_control::Config { cluster, listen: control, admin, workers: gateways, policy };
     host.spawn(bulkhead_control::run(host.clone(), config, key)).detach();
 }

@@ -245,7 +245,8 @@ fn results_that_fit_a_head_which_five_did_not_sign_are_not_believed() {
                 return (*counted.lock() >= 2).then_some(reply);
             }
             excerpt.results[0].outcome = Outcome::Abort { guilty: SHIPPER };
-            let (tree, publication) = (tree_of(excerpt), &mut excerpt.attestation);
+            let tree = tree_of(excerpt);
+            let publication = &mut excerpt.attestation;
             (publication.cleared.results, excerpt.proof) = (tree.root(), tree.prove([0]));
             publication.head.statement.shards = merkle::Tree::new(vec![publication.cleared.leaf()]).root();
             assert!(excerpt.is_covered(1, CARRIER));

@@ -108,7 +108,9 @@ async fn delivery_despite_two_liars(exchange: &Exchange) -> (Duration, usize) {
     for operator in Committee::Seven.operators().filter(|operator| !liars.contains(operator)) {
         let delay = Duration::from_millis(if is_sender(&operator) { 30 } else { 5 });
         let weather = Weather { delay: delay..delay + Duration::from_millis(1), ..Weather::CALM };
-        (1..3).for_each(|number| exchange.node(operator.0, number).set_weather(Some(weather.clone())));
+        for number in 1..3 {
+            exchange.node(operator.0, number).set_weather(Some(weather.clone()));
+        }
     }
     let world = exchange.world.clone();
     let seen = Arc::new((OnceLock::new(), AtomicUsize::new(0)));

@@ -25,7 +25,9 @@ async fn lag_behind_the_cluster(mut exchange: Exchange, waited: Duration, outage
     let clearing = async {
         world.sleep(waited).await;
         for operator in 0..7 {
-            (0..3).for_each(|number| exchange.node(operator, number).crash_silently());
+            for number in 0..3 {
+                exchange.node(operator, number).crash_silently();
+            }
         }
         world.sleep(outage).await;
         exchange.restart();
@@ -59,7 +61,8 @@ fn after_a_silent_power_cut_a_waiting_bidder_has_its_result_within_three_seconds
 #[test]
 fn a_bidder_whose_question_was_forgotten_asks_again_once_the_window_has_closed() {
     test(|exchange| async move {
-        let (world, deaf_until) = (exchange.world.clone(), exchange.world.now() + Duration::from_secs(141));
+        let world = exchange.world.clone();
+        let deaf_until = exchange.world.now() + Duration::from_secs(141);
         let lose_results: Lie = Arc::new(move |_, reply| {
             let is_lost =
                 matches!(reply, Reply::Results(_) | Reply::Contents { .. }) && world.now() < deaf_until;

@@ -117,7 +117,9 @@ pub fn report(split: &Split, source: Source) -> Vec<Release> {
         top_level: BTreeSet::new(),
         aborts: 0,
     };
-    split.central.stages.iter().for_each(|stage| reporter.stage(stage));
+    for stage in &split.central.stages {
+        reporter.stage(stage);
+    }
     let influence = Influence::of(&split.central);
     let (words, lines) = (Words::new(reporter.program, &reporter.labels), Lines::of(source));
     let mut releases = Vec::from_iter(equivocation(&split.central, &influence, source));

@@ -142,7 +142,9 @@ impl Problem<'_> {
 
     fn clear(&mut self, vars: &[Var]) {
         if Check::ClearControl.is_made() {
-            vars.iter().for_each(|&var| self.cut.cost_if_near(Node::Variable(var), None));
+            for &var in vars {
+                self.cut.cost_if_near(Node::Variable(var), None);
+            }
         }
     }
 

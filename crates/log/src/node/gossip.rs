@@ -211,7 +211,9 @@ impl Node {
             self.pulses_skipped += 1;
         } else {
             self.pulses_skipped = 0;
-            self.config.roster.committee().peers(self.config.me).for_each(|peer| self.send_pulse(peer));
+            for peer in self.config.roster.committee().peers(self.config.me) {
+                self.send_pulse(peer);
+            }
         }
         let tip = self.chain.tip().view;
         self.pool.overdue().into_iter().for_each(|entry| self.broadcast(&Message::Entry { tip, entry }));
@@ -221,7 +223,9 @@ impl Node {
             });
             !questions.is_empty()
         });
-        self.questions.keys().chain(&self.gap).for_each(|&place| self.want(place));
+        for &place in self.questions.keys().chain(&self.gap) {
+            self.want(place);
+        }
         if self.pace.has_missed() && self.pool.len() > 0 {
             self.repeat_for_engine();
         }

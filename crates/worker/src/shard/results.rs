@@ -76,7 +76,11 @@ impl Edition {
     fn places(&self, party: Party, also: &Interest) -> Vec<u32> {
         let mut places = self.audience.0.get(&party).cloned().unwrap_or_default();
         match also {
-            Interest::All => (0..self.results.auctions.len()).for_each(|place| places.insert(place)),
+            Interest::All => {
+                for place in 0..self.results.auctions.len() {
+                    places.insert(place);
+                }
+            }
             Interest::NamingMe => {}
             Interest::These(these) => {
                 for place in these.iter().filter_map(|auction| self.results.place_of(*auction)) {

@@ -239,10 +239,14 @@ impl Table {
         for (place, sheet) in self.sheets.iter().enumerate() {
             let is_deferred = place >= self.first_deferred;
             if is_deferred && counts[place] {
-                sheet.header.bids.iter().for_each(|bid| lines[self.sharer.place_of(bid)] += 1);
+                for bid in &sheet.header.bids {
+                    lines[self.sharer.place_of(bid)] += 1;
+                }
                 deferred.push((place as u32, sheet.clone()));
             } else if !is_deferred && !counts[place] {
-                sheet.header.bids.iter().for_each(|bid| lines[self.sharer.place_of(bid)] -= 1);
+                for bid in &sheet.header.bids {
+                    lines[self.sharer.place_of(bid)] -= 1;
+                }
             }
         }
         for (lines, auction) in lines.iter_mut().zip(&auctions) {
