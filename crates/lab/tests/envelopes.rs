@@ -29,6 +29,15 @@ program savings(payee: Payee) {
     balance += (endorse deposit to {trust: all}).or(0);
     output saved to payee = declassify balance to {read: payee};
 }";
+const GIFT: &str = "
+committee 7 tolerating 2;
+party Payer;
+family Payee;
+
+program gift(payee: Payee) {
+    input deposit: u64? from Payer {read: Payer, trust: Payer};
+    output given to payee = declassify (endorse deposit to {trust: all}).or(0) to {read: payee};
+}";
 const PAYER: Party = Party { role: 0, number: 0 };
 const PAYEE: Party = Party { role: 1, number: 0 };
 const ROUNDS: u64 = 2;
@@ -76,8 +85,8 @@ fn workload(interface: &Interface) -> Workload {
     Workload { interface, members: vec![1, 1], rounds: ROUNDS, window_ms: vec![0], auctions, rows }
 }
 
-fn scenario() -> Scenario {
-    let mut scenario = Scenario::calm().deploying(SAVINGS, workload).unwrap();
+fn scenario(source: &str) -> Scenario {
+    let mut scenario = Scenario::calm().deploying(source, workload).unwrap();
     let payee = scenario.exchanges[0].keys[&PAYEE].public().clone();
     scenario.meddlers.push(Box::new(move || Box::new(WithholdKeys(payee.clone()))));
     scenario
@@ -93,7 +102,7 @@ fn payee_reads_its_envelope(scenario: Scenario) -> Staged {
 #[test]
 fn wrong_shares_of_an_envelope_are_ignored_and_their_signers_named() {
     for cheat in [Cheat::Lie, Cheat::TwoFaced] {
-        let mut scenario = scenario();
+        let mut scenario = scenario(SAVINGS);
         scenario.cheats = CHEATERS.map(|operator| (operator, Vec::new())).into();
         scenario.meddlers.push(Box::new(move || Box::new(SpoilEnvelope { cheat: cheat.meddler() })));
         let staged = payee_reads_its_envelope(scenario);
@@ -105,8 +114,13 @@ fn wrong_shares_of_an_envelope_are_ignored_and_their_signers_named() {
 #[test]
 fn cheaters_in_the_rest_of_a_round_cannot_keep_an_envelope_from_its_owner() {
     for cheat in [Cheat::Lie, Cheat::Silent, Cheat::SoreLoser, Cheat::Omit, Cheat::Replay] {
-        let mut scenario = scenario();
+        let mut scenario = scenario(SAVINGS);
         scenario.cheats = CHEATERS.map(|operator| (operator, vec![cheat])).into();
         payee_reads_its_envelope(scenario);
     }
+}
+
+#[test]
+fn a_rule_without_state_also_encloses_the_keys_of_a_party_that_never_bids() {
+    payee_reads_its_envelope(scenario(GIFT));
 }

@@ -233,3 +233,47 @@ fn state_of_several_pages_moves_whole_past_forgers_and_a_renewal() {
     assert!(staged.audits[0].0.shards.iter().all(|record| record.carry.pages().len() > 1));
     assert!(staged.took("state-moved") > 0 && staged.took("carry-refused") > 0);
 }
+
+/// Kills shard 0's worker at every operator as soon as the bidder has read `round`, which is before the record is on
+/// any disk, and starts them again after `outage`. Shard 1 stores its record meanwhile. Nobody cheats.
+fn restart_one_shard_just_after_a_result(mut scenario: Scenario, round: u64, outage: Duration) {
+    Arc::get_mut(&mut scenario.exchanges[0]).unwrap().program.shards = 2;
+    scenario.workers = 2;
+    let workers: Vec<_> = (0..7)
+        .map(|operator| Member::Node(Node { operator: OperatorId(operator), worker: Some(0) }))
+        .collect();
+    let mut has_restarted = false;
+    stage(0, scenario, async |cluster| {
+        while !cluster.history.facts().results.keys().any(|(window, _)| window.round == round) {
+            cluster.world.sleep(Duration::from_millis(2)).await;
+        }
+        // Long enough for the control nodes to publish the window.
+        cluster.world.sleep(Duration::from_millis(100)).await;
+        for worker in &workers {
+            cluster.machine(worker).kill();
+        }
+        cluster.world.sleep(outage).await;
+        for worker in &workers {
+            cluster.boot(worker);
+        }
+        has_restarted = true;
+    })
+    .unwrap();
+    assert!(has_restarted);
+}
+
+#[test]
+fn a_shard_that_computes_a_published_window_again_can_still_read_the_other_shards_state() {
+    // Account 3 is new in round 1, so shard 0 must search shard 1 for it.
+    let scenario = scenario(&[&[1, 2], &[1, 2, 3], &[1, 2, 3]], distinct_deposit);
+    restart_one_shard_just_after_a_result(scenario, 1, Duration::from_secs(1));
+}
+
+#[test]
+fn seeds_are_kept_until_the_windows_that_need_them_are_stored() {
+    let mut scenario = scenario(&[[1, 2].as_slice(); 6], distinct_deposit);
+    // Each round has seeds of its own, and needs those of the round before to open its state.
+    scenario.policy.epoch_s = 1;
+    scenario.policy.old_seeds_s = 1;
+    restart_one_shard_just_after_a_result(scenario, 3, Duration::from_secs(20));
+}

@@ -11,6 +11,7 @@ mod forecast;
 mod lasting;
 mod processes;
 mod run;
+mod seen;
 mod state;
 
 use std::{
