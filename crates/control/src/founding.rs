@@ -23,7 +23,7 @@ use crate::{
 use bulkhead_primitives::{OperatorId, Statement, codec};
 use bulkhead_protocol::{
     admin::{Reply, Request, Status},
-    genesis::{Genesis, Unanimous},
+    genesis::{FORMAT, Genesis, Unanimous},
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -181,7 +181,12 @@ impl Founding<'_> {
     async fn sign(&mut self) -> Result<(), Error> {
         let Some(outcome) = self.ceremony.outcome() else { return Ok(()) };
         let keys = self.seat.config.cluster.keys();
-        let genesis = Genesis { keys, nonces: outcome.nonces.clone(), seeds: outcome.commitments.clone() };
+        let genesis = Genesis {
+            format: FORMAT,
+            keys,
+            nonces: outcome.nonces.clone(),
+            seeds: outcome.commitments.clone(),
+        };
         if self.progress.outcome_of(&genesis).is_none() {
             if self.progress.signed.len() == OUTCOMES_MAX {
                 return Ok(());

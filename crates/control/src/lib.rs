@@ -65,6 +65,10 @@ pub enum Error {
     Disk(#[from] DiskError),
     #[error("this node's {0} cannot be read; start it again on an empty disk")]
     Damaged(&'static str),
+    #[error(
+        "this disk is in another format ({0}) than this release reads; keep it, and run the release that wrote it"
+    )]
+    OtherFormat(u32),
     #[error(transparent)]
     Log(#[from] bulkhead_log::Error),
     #[error("another control node has started with this operator's key, so this one stops")]

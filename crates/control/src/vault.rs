@@ -11,7 +11,7 @@ use crate::{
 use bulkhead_host::Host;
 use bulkhead_primitives::{Epoch, codec};
 use bulkhead_protocol::{
-    genesis::{Genesis, Unanimous},
+    genesis::{FORMAT, Genesis, Unanimous},
     incarnation::Life,
 };
 use serde::{Deserialize, Serialize};
@@ -71,6 +71,16 @@ fn name(generation: u64) -> String {
     format!("{PREFIX}{generation:020}")
 }
 
+/// The format comes first, so that another release's vault is never taken for a damaged one and wiped.
+fn decode(record: &[u8]) -> Result<Contents, Error> {
+    let (format, contents) = record.split_first_chunk().ok_or(Error::Damaged("vault"))?;
+    let format = u32::from_le_bytes(*format);
+    if format != FORMAT {
+        return Err(Error::OtherFormat(format));
+    }
+    codec::decode(contents).map_err(|_| Error::Damaged("vault"))
+}
+
 impl Vault {
     pub async fn open(host: &Host) -> Result<Self, Error> {
         let names = host.journals().await?;
@@ -80,9 +90,7 @@ impl Vault {
         for generation in generations.collect::<Vec<u64>>() {
             let (journal, mut records) = host.open_journal(&name(generation)).await?;
             match records.pop().filter(|_| newest.is_none()) {
-                Some(record) => {
-                    newest = Some((generation, codec::decode(&record).map_err(|_| Error::Damaged("vault"))?))
-                }
+                Some(record) => newest = Some((generation, decode(&record)?)),
                 None => journal.destroy().await?,
             }
         }
@@ -92,7 +100,7 @@ impl Vault {
 
     pub async fn save(&mut self) -> Result<(), Error> {
         let (mut journal, _) = self.host.open_journal(&name(self.generation + 1)).await?;
-        journal.append(codec::encode(&self.contents));
+        journal.append(codec::encode(&(FORMAT.to_le_bytes(), &self.contents)));
         journal.sync().await?;
         self.host.destroy_journal(&name(self.generation)).await?;
         self.generation += 1;
@@ -103,6 +111,13 @@ impl Vault {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_vault_of_another_format_is_refused_and_not_called_damaged() {
+        let record = |format: u32| codec::encode(&(format.to_le_bytes(), Contents::default()));
+        assert!(decode(&record(FORMAT)).is_ok());
+        assert!(matches!(decode(&record(FORMAT + 1)), Err(Error::OtherFormat(_))));
+    }
 
     #[test]
     fn a_disk_knows_its_own_announcements_from_a_rivals_of_the_same_life() {

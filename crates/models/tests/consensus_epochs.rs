@@ -22,7 +22,7 @@ use bulkhead_log::{Block, Final, Place};
 use bulkhead_primitives::{Digest, OperatorId, Signed, codec};
 use bulkhead_protocol::{
     fixtures::operator_key,
-    genesis::Genesis,
+    genesis::{FORMAT, Genesis},
     incarnation::{Incarnation, Life, Scope},
     ledger::{Entry, Ledger, Process, Succession},
 };
@@ -103,7 +103,7 @@ struct Certify {
 
 fn genesis() -> Ledger {
     let keys = (0..4).map(|operator| operator_key(OperatorId(operator)).public().clone()).collect();
-    Ledger::new(Genesis { keys, nonces: Vec::new(), seeds: Vec::new() }).unwrap()
+    Ledger::new(Genesis { format: FORMAT, keys, nonces: Vec::new(), seeds: Vec::new() }).unwrap()
 }
 
 /// Runs the real ledger and the real rule for epochs over one chain.

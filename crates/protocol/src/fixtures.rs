@@ -2,7 +2,7 @@
 
 use crate::{
     form::{Form, Giver, InputForm},
-    genesis::Genesis,
+    genesis::{FORMAT, Genesis},
     incarnation::{Incarnation, Scope},
     ledger::{Entry, Ledger},
     motion::{Bidder, Change, Motion, Program, Schedule},
@@ -38,8 +38,8 @@ pub fn ledger(shards: u16) -> Ledger {
 
 pub fn ledger_of(committee: Committee, shards: u16) -> Ledger {
     let keys = committee.operators().map(|operator| operator_key(operator).public().clone()).collect();
-    let mut ledger =
-        Ledger::new(Genesis { keys, nonces: Vec::new(), seeds: Vec::new() }).expect("a committee's keys");
+    let mut ledger = Ledger::new(Genesis { format: FORMAT, keys, nonces: Vec::new(), seeds: Vec::new() })
+        .expect("a committee's keys");
     let offers =
         InputForm { stage: 0, givers: vec![Giver::Role(0)], slots: 256, clear_bytes: 0, sealed_bytes: 4 };
     let terms = InputForm { givers: vec![Giver::Parameter(0)], slots: 1, ..offers.clone() };

@@ -4,6 +4,12 @@ use crate::incarnation::Life;
 use bulkhead_primitives::{Digest, Epoch, OperatorId, PublicKey, Roster, Signature, Statement};
 use serde::{Deserialize, Serialize};
 
+/// Names the encodings of all that is stored, signed or sent. It is raised by any release that changes one.
+///
+/// A node that replayed a log of another format would skip the entries that it cannot decode, and so could open a
+/// closed window again. So a node takes part only in a cluster of its own format.
+pub const FORMAT: u32 = 2;
+
 /// The file that every operator and bidder starts from. Its keys are the root of all trust.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -30,6 +36,8 @@ impl Cluster {
 /// What the first ceremony agreed on. Its hash names the cluster in everything that is signed later.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Genesis {
+    /// The founders' [`FORMAT`]. It comes first, so that every release can read it.
+    pub format: u32,
     pub keys: Vec<PublicKey>,
     /// One from each operator. An operator that still remembers its own has never been restarted.
     pub nonces: Vec<Digest>,
@@ -42,7 +50,11 @@ impl Genesis {
         Digest::of("genesis", self)
     }
 
+    /// `None` if the keys are no committee's, or if the cluster was founded in another format than this release's.
     pub fn roster(&self) -> Option<Roster> {
+        if self.format != FORMAT {
+            return None;
+        }
         Roster::new(self.id(), self.keys.clone())
     }
 }
@@ -78,5 +90,19 @@ impl<T: Statement> Unanimous<T> {
         let holds = |(signer, signature): (OperatorId, _)| roster.verify(signer, &digest, signature);
         self.signatures.len() == roster.committee().size()
             && roster.committee().operators().zip(&self.signatures).all(holds)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{fixtures::operator_key, ledger::Ledger};
+
+    #[test]
+    fn a_cluster_of_another_format_has_no_ledger() {
+        let keys = (0..4).map(|operator| operator_key(OperatorId(operator)).public().clone()).collect();
+        let ours = Genesis { format: FORMAT, keys, nonces: Vec::new(), seeds: Vec::new() };
+        assert!(Ledger::new(ours.clone()).is_some());
+        assert!(Ledger::new(Genesis { format: FORMAT + 1, ..ours }).is_none());
     }
 }

@@ -5,7 +5,7 @@ use bulkhead_host::{Host, Mesh, Tasks};
 use bulkhead_log::{Config, ConsensusEpoch, Final, LIMITS, Log, Message, Status, Timing, Verifier};
 use bulkhead_primitives::{OperatorId, Roster, SecretKey, Signed, codec};
 use bulkhead_protocol::{
-    genesis::Genesis,
+    genesis::{FORMAT, Genesis},
     incarnation::{Incarnation, Life, Scope},
     ledger::{Entry, Ledger, Process},
 };
@@ -55,7 +55,7 @@ pub fn key(index: usize) -> SecretKey {
 
 fn genesis() -> Genesis {
     let keys = (0..SIZE).map(|index| key(index).public().clone()).collect();
-    Genesis { keys, nonces: Vec::new(), seeds: Vec::new() }
+    Genesis { format: FORMAT, keys, nonces: Vec::new(), seeds: Vec::new() }
 }
 
 pub fn roster() -> Roster {
