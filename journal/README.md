@@ -135,3 +135,7 @@ If you read only five, read 01, 40, 71, 100 and 125.
 | [145](145-an-independent-check-of-the-new-promises.md) | An independent check of the new promises |
 | [147](147-what-unused-seeds-found.md) | What unused seeds found |
 | [146](146-two-rules-written-after-the-tuning.md) | Two rules written after the tuning |
+
+| | mends after the second attack |
+| --- | --- |
+| [182](182-published-is-not-stored.md) | Published is not stored, and two more ways to lose a result or misplace a bid |

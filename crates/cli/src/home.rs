@@ -14,6 +14,14 @@ use std::{
 
 const KEY: &str = "identity.key";
 const SETTINGS: &str = "bidder.toml";
+const LISTED: &str = "listed.toml";
+
+/// The round whose auctions were last shown to the folder's owner.
+#[derive(Serialize, Deserialize)]
+struct Listed {
+    deployment: String,
+    round: u64,
+}
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -42,4 +50,19 @@ pub fn open(folder: &Path) -> Result<(Config, fs::File)> {
     let Settings { deployment, cluster } = files::read_toml(&file)?;
     let lock = files::lock(folder)?;
     Ok((Config::new(cluster, deployment, files::read_key(&folder.join(KEY))?), lock))
+}
+
+/// Notes that the owner is about to see a round's auctions.
+pub fn note_listed(folder: &Path, deployment: &str, round: u64) -> Result<()> {
+    files::write(&folder.join(LISTED), toml::to_string(&Listed { deployment: deployment.into(), round })?)
+}
+
+/// `None` if the owner has never listed this deployment's auctions.
+pub fn last_listed(folder: &Path, deployment: &str) -> Result<Option<u64>> {
+    let file = folder.join(LISTED);
+    if !file.exists() {
+        return Ok(None);
+    }
+    let listed: Listed = files::read_toml(&file)?;
+    Ok((listed.deployment == deployment).then_some(listed.round))
 }

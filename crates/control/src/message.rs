@@ -101,6 +101,8 @@ pub struct Published {
 pub struct Standing {
     /// The first window that it has not published.
     pub unpublished: Window,
+    /// The first window of which its workers have not stored every shard's record.
+    pub unstored: Window,
     /// For each shard, the address of the worker that has it.
     pub routes: Vec<String>,
     /// For each shard, whether that worker takes bids and is to go on doing so.

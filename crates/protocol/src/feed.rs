@@ -8,7 +8,7 @@ use crate::{
     results::{Attestation, Cleared, Publication},
     seal::HeldSeal,
 };
-use bulkhead_primitives::{Certificate, DeploymentId, Digest, Epoch, OperatorId, Window};
+use bulkhead_primitives::{Certificate, DeploymentId, Digest, Epoch, OperatorId, Shard, Window};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -82,6 +82,8 @@ pub enum Report {
     WantPublished { from: Window, index: u16 },
     /// The shards that the worker has rejoined and takes bids for. Sent on each change, and once a second.
     Serving(Vec<(DeploymentId, u16)>),
+    /// For each shard that the worker has, the first window whose record it lacks. Once a second.
+    Unstored(Vec<Shard>),
     /// Once a second.
     Alive(Counters),
     /// All the seals that one shard still lacks, for the next block if this operator leads it. Sent once.

@@ -1,12 +1,9 @@
 //! All that the control node has told this worker, at one moment.
 
 use bulkhead_primitives::{DeploymentId, Epoch, OperatorId, Window};
-use bulkhead_protocol::ledger::{Deployment, Ledger};
+use bulkhead_protocol::ledger::{Deployment, Ledger, REMEMBERED_ROUNDS};
 use bulkhead_sharing::Seeds;
 use std::{collections::BTreeMap, sync::Arc};
-
-/// How many agreed rounds a ledger keeps, for the sake of whoever is still computing or reading them.
-const REMEMBERED_ROUNDS: u64 = 4;
 
 /// Never changed once it is shared, so a task may hold one for as long as it likes. Clones are cheap.
 #[derive(Clone)]

@@ -99,6 +99,7 @@ impl Worker {
             watcher(health);
             self.report(&Report::Alive(health.counters));
             self.report_serving();
+            self.report(&Report::Unstored(self.posts().iter().map(|post| post.first_unstored()).collect()));
             self.press_evidence();
             self.host.sleep(HEARTBEAT).await;
         }

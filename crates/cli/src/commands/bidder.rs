@@ -25,7 +25,8 @@ pub struct Arguments {
     /// by the next command
     #[arg(long, global = true, value_name = "SECONDS", default_value = "60", value_parser = seconds)]
     patience: Duration,
-    /// Which round [default: the one that takes bids now; for results, the first that is not yet read]
+    /// Which round [default: the one that `auctions` last showed, or else the one that takes bids now; for results,
+    /// the first that is not yet read]
     #[arg(long, global = true)]
     round: Option<u64>,
     #[command(subcommand)]
@@ -93,8 +94,11 @@ struct Place {
 struct Bidder {
     host: Host,
     client: Client,
+    home: PathBuf,
     round: Option<u64>,
     patience: Duration,
+    /// When the command was given. It may wait past a close for the operators.
+    started: Time,
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
@@ -106,12 +110,13 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let (mut config, _lock) = home::open(&home)?;
     let runtime = Runtime::new(Threads { light: 1, heavy: 1 })?;
     let host = runtime.host(&home);
+    let started = host.now();
     let clock = host.clone();
     config.observer = Some(Arc::new(move |_, event| tell_of_move(&event, clock.now())));
     runtime.block_on(async {
         let client = host.timeout(patience, Client::start(host.clone(), config)).await;
         let client = client.context("too few operators answer; is the cluster running?")??;
-        Bidder { host, client, round, patience }.act(action).await
+        Bidder { host, client, home, round, patience, started }.act(action).await
     })
 }
 
@@ -166,26 +171,54 @@ impl Bidder {
         outcome.with_context(|| format!("too few operators answered in {} s", self.patience.as_secs()))
     }
 
-    /// The chosen round's window for this stage, or else the first that has not closed; and when it closes.
-    async fn window(&self, stage: Option<u8>) -> Result<(Window, Time)> {
-        let calendar = self.patiently(self.client.calendar()).await?;
-        let open = calendar.open;
-        let stages = self.client.program().form.stages;
-        let close = |window| calendar.close_of(window, stages);
-        let mut window = Window { stage: stage.unwrap_or(stages - 1), ..open };
-        if let Some(round) = self.round {
-            window.round = round;
-        } else if window < open || close(window) < self.host.now() {
+    fn last_stage(&self) -> u8 {
+        self.client.program().form.stages - 1
+    }
+
+    /// The window of this stage that took bids at `moment`, or was the next to.
+    fn window_at(&self, calendar: &Calendar, stage: u8, moment: Time) -> Window {
+        let close_of = |window| calendar.close_of(window, self.client.program().form.stages);
+        let mut window = Window { stage, ..calendar.open };
+        if window < calendar.open || close_of(window) < moment {
             window.round += 1;
         }
-        check_not_retired(&calendar, window.round)?;
-        Ok((window, close(window)))
+        // Windows that have closed since then are agreed by now, so the calendar has moved past them.
+        while window.round > 0 {
+            let previous = Window { round: window.round - 1, ..window };
+            if !(moment..=self.host.now()).contains(&close_of(previous)) {
+                break;
+            }
+            window = previous;
+        }
+        window
+    }
+
+    /// The window that the user has in mind. Each round numbers its auctions afresh, so a bid must never go to a round
+    /// merely because that one is open by the time that the operators answer.
+    fn window_seen(&self, calendar: &Calendar, stage: u8) -> Result<Window> {
+        let mut window = self.window_at(calendar, stage, self.started);
+        if let Some(round) = self.round {
+            window.round = round;
+        } else if let Some(round) = home::last_listed(&self.home, &self.client.program().name)? {
+            window.round = round;
+        }
+        check_not_retired(calendar, window.round)?;
+        Ok(window)
     }
 
     async fn auctions(&self) -> Result<()> {
-        let ((Window { round, .. }, close), interface) = (self.window(None).await?, self.interface());
+        let interface = self.interface();
+        let calendar = self.patiently(self.client.calendar()).await?;
+        let mut window = self.window_at(&calendar, self.last_stage(), self.host.now());
+        let round = self.round.unwrap_or(window.round);
+        window.round = round;
+        check_not_retired(&calendar, round)?;
+
+        let listing = self.patiently(self.client.auctions(round, Interest::All)).await?;
+        home::note_listed(&self.home, &self.client.program().name, round)?;
+        let close = calendar.close_of(window, self.client.program().form.stages);
         let closes_in_s = (close != Time::NEVER).then(|| close.since(self.host.now()).as_secs());
-        for (auction, words) in self.patiently(self.client.auctions(round, Interest::All)).await? {
+        for (auction, words) in listing {
             let parameters = interface.words_to_json(&interface.parameter_shape(), &words);
             print_line(
                 json!({"round": round, "auction": auction, "parameters": parameters, "closes_in_s": closes_in_s}),
@@ -206,7 +239,14 @@ impl Bidder {
     /// All the orders are for one input. `complain` words what is wrong with the order of some index.
     async fn send(&self, orders: Vec<Order>, complain: impl Fn(usize, String) -> String) -> Result<()> {
         let input = orders.first().context("there are no bids in the file")?.input;
-        let (window, _) = self.window(Some(self.interface().inputs[usize::from(input)].stage)).await?;
+        let calendar = self.patiently(self.client.calendar()).await?;
+        let window = self.window_seen(&calendar, self.interface().inputs[usize::from(input)].stage)?;
+        ensure!(
+            window >= calendar.open,
+            "nothing was sent: round {} has closed for this input, and the next round numbers its auctions afresh; \
+             `auctions` lists them",
+            window.round
+        );
         let tickets = match self.patiently(self.client.submit(window, orders)).await? {
             Err(Error::Orders(complaints)) => {
                 let lines: Vec<_> = complaints.into_iter().map(|(index, why)| complain(index, why)).collect();
@@ -233,7 +273,8 @@ impl Bidder {
 
     async fn sheets(&self) -> Result<()> {
         const GLANCE: Duration = Duration::from_millis(100);
-        let (Window { round, .. }, _) = self.window(None).await?;
+        let calendar = self.patiently(self.client.calendar()).await?;
+        let round = self.window_seen(&calendar, self.last_stage())?.round;
         let give_up = self.host.now() + self.patience;
         let mut sheets = self.client.sheets(round).await?;
         while sheets.iter().any(|it| it.fate.is_none() && it.objection.is_none()) && self.host.now() < give_up

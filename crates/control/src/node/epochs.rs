@@ -10,14 +10,15 @@
 //! Seeds that no window needs are kept a while for bidders, whose private results cannot be read without them.
 //! So those are fetched back too, unless t + 1 peers say that they have erased them.
 
-use super::Node;
+use super::{Node, workers::posts};
 use crate::{
     Error,
     ceremony::{Ceremony, Draw, HeldSeeds},
     message::{Message, Part},
+    placement::Post,
     vault::Contents,
 };
-use bulkhead_primitives::{Digest, Epoch, OperatorId, Statement, Time};
+use bulkhead_primitives::{Digest, Epoch, OperatorId, Shard, Statement, Time, Window};
 use bulkhead_protocol::{
     genesis::{NewEpoch, Unanimous},
     ledger::{Deployment, Entry, Ledger},
@@ -40,6 +41,8 @@ pub(super) struct Epochs {
     unsaved: Duration,
     /// The first epoch that each peer says it has not erased.
     peers_keep_from: BTreeMap<OperatorId, Epoch>,
+    /// For each shard, the first window whose record our worker lacks.
+    unstored: BTreeMap<Post, Window>,
     /// The epoch that has been called for.
     called: Option<Epoch>,
     /// The attempt that each peer last took part in.
@@ -56,8 +59,23 @@ struct Renewal {
 
 impl Epochs {
     pub fn new(now: Time) -> Self {
-        let (held, unsaved, peers_keep_from, callers) = Default::default();
-        Self { held, began: now, aged: now, unsaved, peers_keep_from, called: None, callers, renewal: None }
+        Self {
+            held: BTreeMap::new(),
+            began: now,
+            aged: now,
+            unsaved: Duration::ZERO,
+            peers_keep_from: BTreeMap::new(),
+            unstored: BTreeMap::new(),
+            called: None,
+            callers: BTreeMap::new(),
+            renewal: None,
+        }
+    }
+
+    pub fn note_unstored(&mut self, shards: Vec<Shard>) {
+        for Shard { window, index } in shards {
+            self.unstored.insert((window.deployment, index), window);
+        }
     }
 
     pub fn awaited(&self) -> Option<Vec<OperatorId>> {
@@ -148,10 +166,33 @@ impl Node {
         Ok(())
     }
 
+    pub(super) fn first_unstored_here(&self, deployment: &Deployment) -> Window {
+        let of_shard = |post| self.epochs.unstored.get(&post).copied();
+        posts(deployment).map(of_shard).min().flatten().unwrap_or(Window::first(deployment.id))
+    }
+
+    /// The first window that may yet be computed, or computed again.
+    ///
+    /// Results are published before they are on any disk. So a window is over only when a quorum says that it has
+    /// stored the records, or the log shows it.
+    fn first_unfinished(&self, deployment: &Deployment) -> Window {
+        let mut claims = vec![self.first_unstored_here(deployment)];
+        for (_, standings) in self.standings.values() {
+            claims.extend(standings.get(deployment.id as usize).map(|standing| standing.unstored));
+        }
+        claims.sort_unstable();
+
+        let mut first = deployment.first_in_backlog();
+        if let Some(&stored_by_quorum) = claims.iter().nth_back(self.seat.committee.quorum() - 1) {
+            first = first.max(stored_by_quorum);
+        }
+        first.min(self.unpublished(deployment))
+    }
+
     /// A window needs its own epoch, and that of the window before, whose carried secrets it opens.
     fn oldest_needed_epoch(&self) -> Epoch {
         let needs = |deployment: &Deployment| {
-            let next = self.unpublished(deployment);
+            let next = self.first_unfinished(deployment);
             let previous = next.previous(deployment.program.form.stages).unwrap_or(next);
             (next.round < deployment.first_future_round()).then(|| deployment.epoch_of(previous.round))
         };
@@ -230,7 +271,8 @@ impl Node {
         let mut claims: Vec<Epoch> = self.epochs.peers_keep_from.values().copied().collect();
         claims.sort_unstable();
         let theirs = claims.into_iter().nth_back(self.seat.committee.witnesses() - 1).unwrap_or(0);
-        ours.max(theirs).min(self.oldest_needed_epoch())
+        // An honest peer that has erased an epoch knew that it was not needed, though we may not know that yet.
+        ours.min(self.oldest_needed_epoch()).max(theirs).min(self.ledger.epoch())
     }
 
     pub(super) fn hear_erasure(&mut self, from: OperatorId, before: Epoch) {

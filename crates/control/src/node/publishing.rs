@@ -17,7 +17,7 @@ use crate::{
 use bulkhead_primitives::{Certificate, DeploymentId, OperatorId, Shard, Signed, Window};
 use bulkhead_protocol::{
     feed::Feed,
-    ledger::{Deployment, Ledger, Stand},
+    ledger::{Deployment, Ledger, REMEMBERED_ROUNDS, Stand},
     results::{Attestation, Cleared, Head, Publication},
 };
 use std::{
@@ -25,8 +25,6 @@ use std::{
     time::Duration,
 };
 
-/// How many rounds before the last published one the ledger remembers, for workers that lag.
-const ROUNDS_REMEMBERED: u64 = 4;
 /// How far past the first unpublished window a peer's certificates and signatures are kept.
 const ROUNDS_AHEAD_MAX: u64 = 2;
 const WINDOWS_AT_ONCE_MAX: usize = 16;
@@ -68,7 +66,7 @@ impl Series {
     pub fn trim(&self, ledger: &mut Ledger) {
         if let Some(window) = self.published() {
             ledger.forget_before(Window {
-                round: window.round.saturating_sub(ROUNDS_REMEMBERED),
+                round: window.round.saturating_sub(REMEMBERED_ROUNDS),
                 stage: 0,
                 ..window
             });

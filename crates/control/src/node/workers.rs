@@ -298,6 +298,7 @@ impl Node {
                     link.send(&Feed::Attested(attestation.into()));
                 }
             }
+            Some(Report::Unstored(shards)) => self.epochs.note_unstored(shards),
             Some(Report::Seals(seals)) => self.take_seals(seals),
             Some(Report::Cleared(certificate)) => self.take_cleared(certificate).await?,
             Some(Report::WantPublished { from, index: shard }) => {

@@ -111,6 +111,7 @@ impl Told {
             .heads
             .keys()
             .fold(Window::first(0), |next, &has| if has == next { deployment.after(has) } else { next });
+        send(Report::Unstored(self.shards.keys().map(|&index| from.shard(index)).collect()));
         for &index in self.shards.keys() {
             if deployment.stand(from) != Stand::Open {
                 send(Report::WantPublished { from, index });

@@ -70,7 +70,8 @@ fn a_cheater_that_announces_ever_new_addresses_has_few_passed_on_and_its_last_is
         link.sender.send(codec::encode(&Greeting::Control));
         let announce = |name: &str| {
             let routes = vec![name.to_owned(); 2];
-            let standing = Standing { unpublished: Window::first(0), routes, serving: vec![true; 2] };
+            let first = Window::first(0);
+            let standing = Standing { unpublished: first, unstored: first, routes, serving: vec![true; 2] };
             link.sender.send(codec::encode(&Message::Standing(vec![standing])));
         };
 

@@ -17,6 +17,12 @@ use std::{
 
 /// The next round takes bids while this one closes, so nobody waits for the log in between.
 pub const OPEN_ROUNDS: u64 = 2;
+/// A worker closes no window until it has stored the record of the one this many rounds before. So its memory stays
+/// flat however slow the clearing is, and the log alone shows that older windows will never be computed again.
+pub const BACKLOG_ROUNDS: u64 = 3;
+/// How many agreed rounds a copy of the ledger keeps, for whoever is still computing or reading them.
+pub const REMEMBERED_ROUNDS: u64 = 4;
+const _: () = assert!(REMEMBERED_ROUNDS > BACKLOG_ROUNDS);
 
 /// Clones share what is large and seldom changes, so that a worker can copy its ledger for each entry.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,6 +101,14 @@ impl Deployment {
     /// The earliest window that is not agreed.
     pub fn first_open(&self) -> Window {
         self.first_open
+    }
+
+    /// The log shows that t + 1 honest operators have stored every shard's record of all windows before this one.
+    ///
+    /// A later window may have to be computed again even if it is published, since results are published before they
+    /// are on any disk. All that it is computed from must be kept until then.
+    pub fn first_in_backlog(&self) -> Window {
+        Window { deployment: self.id, round: self.first_open.round.saturating_sub(BACKLOG_ROUNDS), stage: 0 }
     }
 
     pub fn first_future_round(&self) -> u64 {

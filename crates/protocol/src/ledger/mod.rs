@@ -9,7 +9,7 @@ mod succession;
 #[cfg(test)]
 mod tests;
 
-pub use deployment::{Admission, Deployment, OPEN_ROUNDS, Stand};
+pub use deployment::{Admission, BACKLOG_ROUNDS, Deployment, OPEN_ROUNDS, REMEMBERED_ROUNDS, Stand};
 pub use succession::{Process, Succession};
 
 use crate::{
@@ -73,7 +73,7 @@ pub struct Snapshot {
 }
 
 impl Ledger {
-    /// `None` unless the genesis has 4 or 7 different keys.
+    /// `None` unless the genesis has 4 or 7 different keys, and our format.
     pub fn new(genesis: Genesis) -> Option<Self> {
         Self::restore(Snapshot {
             epochs: vec![genesis.seeds.clone()],

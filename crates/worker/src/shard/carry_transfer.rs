@@ -110,18 +110,23 @@ impl Post {
     pub async fn send_carry(&self, reader: OperatorId, window: Window, mut link: Link) -> Option<()> {
         let host = &self.worker.host;
         let stages = self.program.form.stages;
-        // Only the next window needs a carry. Once that is in our archive the reader can adopt its record, so
-        // nobody can make us read old windows from the disk.
-        let is_needed = self.live.read(|live| live.keys().any(|next| next.previous(stages) == Some(window)));
-        if !is_needed || !self.engine.has_state() || window.stage + 1 != stages {
+        let view = self.worker.view();
+        let deployment = view.deployment(self.deployment);
+        if !self.engine.has_state() || window.stage != stages - 1 || window >= deployment.first_open() {
             return None;
         }
-        let announcement = host.timeout(STEP_TIMEOUT, self.archive.announcement(window)).await?;
-        let carry = &announcement.edition.results.carry;
+        // Only the next window needs a carry. But the reader may have to compute that window again, long after our own
+        // shard's record of it is stored. Past the backlog it adopts a record, so nobody can make us read old windows.
+        let is_needed = window.next(stages) >= deployment.first_in_backlog();
+        if !is_needed {
+            return None;
+        }
 
         let (transfers, allowance) = self.carry_readers.0.get(reader.index())?;
         let _transfer = host.timeout(STEP_TIMEOUT, transfers.acquire()).await?.ok()?;
         host.sleep(allowance.debt(host.now())).await;
+        let announcement = host.timeout(STEP_TIMEOUT, self.archive.announcement(window)).await?;
+        let carry = &announcement.edition.results.carry;
         allowance.charge(TRANSFER_BYTES + carry.0.iter().map(Bytes::len).sum::<usize>(), host.now());
 
         link.sender.send(codec::encode(&(&announcement.publication, carry.page_digests())));

@@ -321,7 +321,7 @@ async fn run_stream(
     mut stream: Stream,
     lots: Vec<Lot>,
     dormant: Vec<Dormant>,
-    envelopes: Option<Arc<Envelopes>>,
+    envelopes: Arc<Envelopes>,
 ) -> Result<Part, bulkhead_engine::Error> {
     let mut part = Part::default();
     for lot in lots {
@@ -349,9 +349,7 @@ async fn run_stream(
         }
     }
     part.carry.extend(engine.pass_on(&dormant, &mut stream).await?.into_iter().map(Bytes::from));
-    if let Some(envelopes) = envelopes {
-        envelopes.enclose(&mut part.results, &mut part.leaves, &mut stream).await;
-    }
+    envelopes.enclose(&mut part.results, &mut part.leaves, &mut stream).await;
     part.and_gates = stream.and_gates();
     part.exchanges = stream.exchanges();
     Ok(part)

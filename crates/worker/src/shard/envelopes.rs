@@ -1,9 +1,9 @@
 //! Putting pad keys into the results, for recipients that may be away until the seeds are erased.
 //!
-//! Whoever has a sheet in a round has that round's pad keys on its disk. But lasting state can name a party in a
-//! later round and a later epoch, for a bid that it made long before. So in a program with state, a recipient
-//! that has no sheet here gets an [`envelope`], which is certified and kept with the results. Other programs,
-//! and windows in which every recipient has bid, pay nothing.
+//! Whoever has a sheet in a round has that round's pad keys on its disk. But a rule can also send an output to a party
+//! that never bids, or that bid in an earlier epoch. So a recipient that has no sheet in this shard of this round
+//! gets an [`envelope`], which is certified and kept with the results. A window in which every recipient has bid pays
+//! nothing.
 
 use super::Post;
 use crate::view::View;
@@ -23,19 +23,21 @@ pub struct Envelopes {
 }
 
 impl Envelopes {
-    /// `None` for a program in which no bid can have an effect beyond its own round.
-    pub async fn new(post: &Post, agreed: &AgreedSet) -> Option<Arc<Self>> {
-        if post.engine.program().state.is_empty() {
-            return None;
-        }
+    pub async fn new(post: &Post, agreed: &AgreedSet) -> Arc<Self> {
         let window = agreed.shard.window;
         let mut view = post.worker.view();
         while view.deployment(window.deployment).first_open() <= window {
             view = post.worker.view_after(&view).await;
         }
         let seeds = post.worker.view.find(|view| view.seeds_of(window)).await;
-        let bidders = agreed.sheets.iter().map(|(_, sheet)| sheet.header.party).collect();
-        Some(Arc::new(Self { window, seeds, view, bidders }))
+        let mut bidders: BTreeSet<Party> =
+            agreed.sheets.iter().map(|(_, sheet)| sheet.header.party).collect();
+        // All stages of a round have one epoch. Their records are certified, so every operator finds the same parties.
+        for stage in 0..window.stage {
+            let earlier = post.archive.announcement(Window { stage, ..window }).await;
+            bidders.extend(&earlier.edition.bidders);
+        }
+        Arc::new(Self { window, seeds, view, bidders })
     }
 
     /// Adds each such recipient's envelope to the first of its results, and hashes that result again.

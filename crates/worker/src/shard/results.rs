@@ -23,6 +23,8 @@ use std::{
 /// All that it takes to answer a watcher, except for signatures.
 pub struct Edition {
     pub results: Arc<Results>,
+    /// The parties that have a sheet in the agreed set.
+    pub bidders: Vec<Party>,
     audience: Audience,
     me: OperatorId,
     committee: Committee,
@@ -34,6 +36,7 @@ pub struct Edition {
 impl Edition {
     pub fn new(post: &Post, results: Arc<Results>, bidders: Audience) -> Self {
         Self {
+            bidders: bidders.0.keys().copied().collect(),
             audience: bidders.with(&results, &post.program.form),
             results,
             me: post.worker.me,

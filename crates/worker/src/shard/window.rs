@@ -24,7 +24,7 @@ use bulkhead_primitives::{Certificate, Signed, Window, codec};
 use bulkhead_protocol::{
     feed::Report,
     incarnation::Life,
-    ledger::Stand,
+    ledger::{BACKLOG_ROUNDS, Stand},
     record::Record,
     results::{Attestation, Cleared, Publication},
 };
@@ -42,9 +42,6 @@ const RETRY: Duration = Duration::from_millis(250);
 const PATIENCE: Duration = Duration::from_millis(500);
 /// Writing the record waits this long, so as not to compete with the results on their way to the bidders.
 pub const LULL: Duration = Duration::from_millis(300);
-/// We close no window while one this many rounds before it is not in our archive. So memory stays flat however
-/// slow the clearing is, and no window drops out of the ledger before an honest operator has its record.
-const BACKLOG_ROUNDS: u64 = 3;
 
 /// Where a live window's messages go.
 pub struct Mailbox {
