@@ -86,6 +86,10 @@ impl Engine {
         Self { shape, ..self }
     }
 
+    pub fn shape(&self) -> Shape {
+        self.shape
+    }
+
     pub fn interface(&self) -> &Interface {
         self.compiled.interface()
     }

@@ -1,7 +1,7 @@
 //! Every example, from its source, against the central interpreter on the program before it was split.
 
 use crate::scattered::Scattered;
-use bulkhead_compiler::{Options, compile};
+use bulkhead_compiler::{Network, Options, compile};
 use bulkhead_engine::{Cleared, Engine, Shape, rehearse, rehearse_with};
 use bulkhead_primitives::Window;
 use bulkhead_sharing::InTheClear;
@@ -16,6 +16,10 @@ use std::{
 
 pub fn engine(source: &str, naive: bool) -> Engine {
     Engine::new(Arc::new(compile(source, Options { naive, ..Options::default() }).unwrap()))
+}
+
+pub fn engine_for(source: &str, network: Network) -> Engine {
+    Engine::new(Arc::new(compile(source, Options { network, ..Options::default() }).unwrap()))
 }
 
 fn folder() -> PathBuf {

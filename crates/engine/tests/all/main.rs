@@ -10,3 +10,4 @@ mod releases;
 mod scattered;
 mod sums;
 mod tournaments;
+mod wide_programs;
