@@ -100,12 +100,17 @@ impl Circuit {
         self.xor(no, &change)
     }
 
-    /// The outputs of a wide gate. At least one input is not a constant.
+    /// The outputs of a wide gate.
     pub(crate) fn apply(&mut self, template: Template, inputs: &[Wire]) -> Vec<Wire> {
         if template == Template::AND {
             return vec![self.and(&inputs[0], &inputs[1])];
         }
         let lanes = inputs.iter().map(Wire::lanes).max().unwrap_or(0);
+        // A tree is planned before its gates are built, and all those below this one may have folded, as x AND NOT x does.
+        if lanes == 0 {
+            let bits: Vec<_> = inputs.iter().map(|constant| u64::from(constant.inverted)).collect();
+            return template.evaluate(&bits).map(|word| Wire::constant(word & 1 == 1)).collect();
+        }
         let mut operands = Vec::with_capacity(inputs.len());
         for input in inputs {
             let Wire { node, inverted } = self.conceal(input, lanes);

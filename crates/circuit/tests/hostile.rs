@@ -1,5 +1,7 @@
 //! Circuits that a rule or a round can ask for, and that must not stop a worker.
 
+#![cfg(test)]
+
 use bulkhead_circuit::{Circuit, Number, Shape, Wire, public_values, resize};
 use bulkhead_sharing::InTheClear;
 use futures::executor::block_on;

@@ -105,16 +105,25 @@ impl Circuit {
     /// Takes as many columns as can be joined into one stretch by a given layer.
     fn longest_by(&mut self, deadline: u32, columns: &mut &[Stretch]) -> Option<Stretch> {
         let (first, others) = columns.split_first()?;
-        let mut stretch = (self.arrival(first) <= deadline).then(|| first.clone())?;
-        *columns = others;
-        while !columns.is_empty() {
-            let layer = self.arrival(&stretch).max(self.arrival(&columns[0]));
-            let Some(upper) = (layer < deadline).then(|| self.longest_by(layer, columns)).flatten() else {
-                break;
-            };
-            stretch = self.join(&stretch, &upper);
+        if self.arrival(first) > deadline {
+            return None;
         }
-        Some(stretch)
+        *columns = others;
+        // The stretches that still grow, each with its deadline. A program chooses how many, so this is no recursion.
+        let mut growing = vec![(first.clone(), deadline)];
+        loop {
+            let (stretch, deadline) = growing.pop()?;
+            if let Some((next, others)) = columns.split_first() {
+                let layer = self.arrival(&stretch).max(self.arrival(next));
+                if layer < deadline {
+                    growing.extend([(stretch, deadline), (next.clone(), layer)]);
+                    *columns = others;
+                    continue;
+                }
+            }
+            let Some((lower, _)) = growing.last_mut() else { return Some(stretch) };
+            *lower = self.join(lower, &stretch);
+        }
     }
 
     pub(super) fn arrival(&self, stretch: &Stretch) -> u32 {

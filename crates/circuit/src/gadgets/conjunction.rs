@@ -4,6 +4,10 @@ use super::tree::Tree;
 use crate::{Circuit, Cost, Shape, Wire, gate::Gate};
 use bulkhead_sharing::Template;
 
+/// Through how many ANDs with public wires we look for a flag's factors. A loop can add one for each bid, and to follow
+/// them all in each turn would take quadratic time.
+const MASKS_MAX: usize = 16;
+
 impl Shape {
     /// What [`Circuit::all`] costs for so many secret flags.
     pub fn conjunction(self, flags: usize, lanes: usize) -> Cost {
@@ -85,22 +89,29 @@ impl Circuit {
 
     /// The shared operands of a wire that is an AND, if it has not run yet.
     fn factors(&mut self, wire: &Wire) -> Option<Vec<Wire>> {
-        if wire.inverted {
-            return None;
-        }
-        let gate = wire.node.as_ref()?.gate().clone()?;
-        match gate {
-            Gate::And(x, y) => Some(vec![Wire::signed(x), Wire::signed(y)]),
-            Gate::Wide { call, output } if call.is_product(output) => {
-                Some(call.operands.iter().cloned().map(Wire::signed).collect())
+        let mut wire = wire.clone();
+        let mut masks = Vec::new();
+        let mut factors = loop {
+            if wire.inverted || masks.len() > MASKS_MAX {
+                return None;
             }
-            Gate::Mask(shared, public) => {
-                let mut factors = self.factors(&Wire::signed(shared))?;
-                factors[0] = self.and(&factors[0], &Wire::signed(public));
-                Some(factors)
+            let gate = wire.node.as_ref()?.gate().clone()?;
+            match gate {
+                Gate::And(x, y) => break vec![Wire::signed(x), Wire::signed(y)],
+                Gate::Wide { call, output } if call.is_product(output) => {
+                    break call.operands.iter().cloned().map(Wire::signed).collect();
+                }
+                Gate::Mask(shared, public) => {
+                    masks.push(Wire::signed(public));
+                    wire = Wire::signed(shared);
+                }
+                _ => return None,
             }
-            _ => None,
+        };
+        for mask in masks.iter().rev() {
+            factors[0] = self.and(&factors[0], mask);
         }
+        Some(factors)
     }
 
     /// The elementary symmetric polynomials e₀ to eₖ of up to seven wires, in one exchange.

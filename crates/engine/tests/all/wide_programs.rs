@@ -119,7 +119,7 @@ fn check(source: &str, engine: &Engine, plan: Arbitrary) {
 /// `SEEDS` asks for another number.
 #[test]
 fn random_rules_give_the_central_results_on_wide_gates() {
-    let seeds = std::env::var("SEEDS").map_or(250, |count| count.parse().unwrap());
+    let seeds = std::env::var("SEEDS").map_or(1_000, |count| count.parse().unwrap());
     for seed in 0..seeds {
         let mut writer = Writer(StdRng::seed_from_u64(seed));
         let source = rule(writer.one_of(&TYPES), writer.one_of(&TYPES), &writer.aggregate());
@@ -135,11 +135,12 @@ fn random_rules_give_the_central_results_on_wide_gates() {
     }
 }
 
-/// At 60 ms this rule stopped every worker, but only in a batch of more than 25,773 bids.
+/// At 60 ms and with a cold pool this rule stopped every worker, but only in a batch of more than 25,773 bids.
 #[test]
 fn a_division_by_one_of_two_constants_clears_in_batches_of_every_size() {
-    let source = rule("u32", "u8", "rows.map(|row| row.a / (if row.f { 250 } else { 365 })).min()");
-    let engine = engine_for(&source, NETWORKS[1]);
+    let source =
+        rule("u32", "u8", "rows.min_by(|row| row.a / (if row.f { 250 } else { 365 })).map(|row| row.sender)");
+    let engine = engine_for(&source, NETWORKS[1]).unprepared();
     let mut times = 1;
     while times < 1 << 20 {
         check(&source, &as_if_larger(&engine, times), Arbitrary { rounds: 1, ..Arbitrary::default() });
