@@ -3,44 +3,24 @@
 use crate::{
     files,
     rule::{Selection, split},
+    values::size,
 };
 use anyhow::Result;
+use bulkhead_deployment::sizing;
 use bulkhead_engine::Engine;
-use bulkhead_language::{
-    Source,
-    interface::{Interface, MAX_SLOTS},
-};
+use bulkhead_language::{Source, interface::Interface};
 use bulkhead_primitives::{Party, PublicKey};
 use bulkhead_protocol::{
     motion::{Bidder, Program},
-    sheet::DEFAULT_QUOTA_BYTES,
+    operator::Policy,
 };
 use bulkhead_sharing::Shape;
 use std::{path::Path, sync::Arc};
 
-/// The most slots that newcomers can have, if `largest_auction` says how many bids one input could then get.
-///
-/// They take at most half of the room that is left, unless that is less than a slot each, so that later parties
-/// find some too.
-pub fn slots_that_fit(program: &Program, largest_auction: impl Fn(u16) -> u64) -> u16 {
-    let Some(most_bids) = program.max_auction_bids else { return MAX_SLOTS };
-    let half_way = largest_auction(0).midpoint(most_bids);
-    let mut slots = MAX_SLOTS;
-    while slots > 1 && largest_auction(slots) > half_way {
-        slots /= 2;
-    }
-    slots
-}
-
-/// Bidders for a deployment that has none yet, with the default quota and as many slots as fit.
+/// Bidders for a deployment that has none yet, each with its role's default quota.
 pub fn first_bidders(program: &Program, keys: Vec<(Party, PublicKey)>) -> Vec<Bidder> {
-    let slots = slots_that_fit(program, |slots| {
-        let parties: Vec<_> = keys.iter().map(|(party, _)| (*party, slots)).collect();
-        program.form.largest_auction(&parties)
-    });
-    keys.into_iter()
-        .map(|(party, key)| Bidder { party, key, quota_bytes: DEFAULT_QUOTA_BYTES, slots })
-        .collect()
+    let quotas = sizing::default_quotas(program, program.capacity, keys.iter().map(|(party, _)| *party));
+    keys.into_iter().map(|(party, key)| Bidder { party, key, quota: quotas[&party.role] }).collect()
 }
 
 #[derive(Debug, Clone, clap::Args)]
@@ -55,10 +35,14 @@ pub struct Compilation {
     #[arg(long, value_name = "N")]
     #[arg(value_parser = clap::value_parser!(u8).range(1..=i64::from(Shape::LARGEST.streams())))]
     pub streams: Option<u8>,
+    /// The memory that one shard may take at each worker, as in 8GiB. The capacity in bids and sheets follows from it
+    /// [default: a worker's memory, shared among its shards]
+    #[arg(long, value_name = "SIZE", value_parser = size)]
+    pub memory: Option<u64>,
     /// The memory that one auction may take. No party is admitted whose slots could make one larger.
-    /// Below 256, rounds are also cleared in batches of this size
-    #[arg(long, value_name = "MIB", default_value_t = bulkhead_deployment::AUCTION_BUDGET_BYTES >> 20)]
-    pub auction_budget: u64,
+    /// Below 256MiB, rounds are also cleared in batches of this size [default: an eighth of --memory, up to 1GiB]
+    #[arg(long, value_name = "SIZE", value_parser = size)]
+    pub auction_budget: Option<u64>,
 }
 
 /// A program that has compiled.
@@ -83,16 +67,23 @@ impl Compilation {
         Ok(Rule { source: source.text.into(), engine: Engine::new(Arc::new(compiled)) })
     }
 
+    pub fn shards_for(&self, workers: usize) -> u16 {
+        self.shards.unwrap_or(workers.clamp(1, u16::MAX.into()) as u16)
+    }
+
     /// For operators that have at most so many workers.
     pub fn describe(&self, name: &str, rule: &Rule, workers: usize) -> Program {
-        let shards = self.shards.unwrap_or(workers.clamp(1, u16::MAX.into()) as u16);
+        let shards = self.shards_for(workers);
         let doublings = Shape::STANDARD.block_groups().ilog2() as u8;
         let shape =
             Shape::new(self.streams.unwrap_or(rule.engine.streams()), doublings).unwrap_or(Shape::STANDARD);
-        let budget_bytes = self.auction_budget.saturating_mul(1 << 20);
+        let usual_bytes = sizing::memory_for_a_shard(Policy::default().memory_bytes(), workers, shards);
+        let memory_bytes = self.memory.unwrap_or(usual_bytes);
+        let budget_bytes = self.auction_budget.unwrap_or(sizing::default_auction_budget(memory_bytes));
         let most_bids = rule.engine.most_bids_within(budget_bytes);
         let batch_bytes = budget_bytes.min(bulkhead_deployment::BATCH_BYTES_MAX);
         let program = bulkhead_deployment::describe(name, &rule.source, &rule.engine, shards, shape);
-        Program { max_auction_bids: Some(most_bids), batch_bytes, ..program }
+        let capacity = sizing::capacity(&program.form, memory_bytes, budget_bytes);
+        Program { capacity, max_auction_bids: Some(most_bids), batch_bytes, ..program }
     }
 }

@@ -90,6 +90,8 @@ struct Pending {
     place: u64,
     tally: Tally,
     refusals: BTreeMap<OperatorId, Refusal>,
+    /// Why t + 1 operators would not receipt it while its window was open.
+    objected: Option<Refusal>,
     due: Time,
     pause: Duration,
     hurried: u32,
@@ -153,6 +155,11 @@ impl Courier {
             Note::Fate(id, fate) => {
                 if let Some(pending) = self.pending.remove(id) {
                     self.settled.insert(*id, (pending.sheet, Verdict { fate: *fate, at: self.host.now() }));
+                }
+            }
+            Note::Objection(id, reason) => {
+                if let Some(pending) = self.pending.get_mut(id) {
+                    pending.objected = Some(*reason);
                 }
             }
             Note::Receipt(_) | Note::Read(_) => {}
@@ -229,6 +236,7 @@ impl Courier {
                 place: self.tracked,
                 tally,
                 refusals,
+                objected: None,
                 due,
                 pause: PAUSE_MIN,
                 hurried: 0,
@@ -309,6 +317,13 @@ impl Courier {
     fn note_refusal(&mut self, operator: OperatorId, id: &SheetId, reason: Refusal) {
         let Some(pending) = self.pending.get_mut(id) else { return };
         pending.refusals.insert(operator, reason);
+        if pending.objected.is_none()
+            && let Some(objection) =
+                pending.objection(self.roster.committee().witnesses(), Refusal::is_objection)
+        {
+            pending.objected = Some(objection);
+            self.scribe.send(Errand::Note(pending.window().round, Note::Objection(*id, objection))).ok();
+        }
         match pending.objection(self.roster.committee().witnesses(), Refusal::is_final) {
             Some(Refusal::Forgotten) => self.settle(*id, Fate::Forgotten),
             Some(reason) => self.settle(*id, Fate::Refused(reason)),
@@ -329,6 +344,11 @@ impl Courier {
 
     fn settle(&mut self, id: SheetId, fate: Fate) {
         let Some(pending) = self.pending.remove(&id) else { return };
+        // After the close, operators say only that a sheet is not in the agreed set. This one came in time.
+        let fate = match (fate, pending.objected) {
+            (Fate::Refused(Refusal::Late), Some(objection)) => Fate::Refused(objection),
+            _ => fate,
+        };
         self.reporter.report(|| Event::Settled { sheet: pending.sheet.clone(), fate });
         // Read after the observer has been told, so that no wait is reported as shorter than it saw.
         let verdict = Verdict { fate, at: self.host.now() };
@@ -392,7 +412,7 @@ impl Courier {
         let pending = self.pending.values().map(|pending| Progress {
             sheet: pending.sheet.clone(),
             receipts: pending.tally.count(),
-            objection: pending.objection(committee.witnesses(), |_| true),
+            objection: pending.objected.or(pending.objection(committee.witnesses(), |_| true)),
             fate: None,
         });
         settled.chain(pending).filter(|it| it.sheet.sheet.header.shard.window.round == round).collect()

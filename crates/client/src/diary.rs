@@ -11,7 +11,7 @@ use bulkhead_primitives::{DeploymentId, Digest, Epoch, Party, codec};
 use bulkhead_protocol::{
     receipt::Receipt,
     results::Head,
-    sheet::{Sheet, SheetId},
+    sheet::{Refusal, Sheet, SheetId},
 };
 use bulkhead_sharing::PadKeys;
 use serde::{Deserialize, Serialize};
@@ -32,6 +32,8 @@ pub(crate) enum Note {
     Sheet(Arc<Filled>),
     Receipt(Arc<Receipt>),
     Fate(SheetId, Fate),
+    /// Why t + 1 operators would not receipt the sheet. It may count all the same.
+    Objection(SheetId, Refusal),
     /// The bidder has dealt with this window's results.
     Read(Head),
 }

@@ -3,12 +3,15 @@
 //! The log holds a program's source, never code to be run on trust. Every operator, bidder and auditor compiles
 //! that source itself, which checks its labels, and goes on only if it gets the very same program.
 
+pub mod sizing;
+
 use bulkhead_compiler::compile;
 use bulkhead_engine::Engine;
 use bulkhead_language::{Diagnostic, Source, interface, scalar::Scalar};
 use bulkhead_primitives::{Party, codec};
 use bulkhead_protocol::{
     form::{Form, Giver, InputForm, KeyWord},
+    limits::Capacity,
     motion::Program,
 };
 use bulkhead_sharing::Shape;
@@ -38,6 +41,7 @@ pub fn describe(name: &str, source: &str, engine: &Engine, shards: u16, shape: S
         form: form(engine),
         shards,
         shape,
+        capacity: Capacity::UNLIMITED,
         max_auction_bids: Some(engine.most_bids_within(AUCTION_BUDGET_BYTES)),
         batch_bytes: BATCH_BYTES_MAX,
     }

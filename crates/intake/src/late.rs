@@ -7,18 +7,12 @@
 //! until some peer's book lists it, and then it is as if we had fetched it. It never enters our own book by this
 //! way, and gets a receipt only if the log counts it. Whatever is not kept can still be fetched.
 
-use crate::{
-    Intake,
-    quota::{Allowance, Usage},
-};
+use crate::{Intake, quota::Usage};
 use bulkhead_protocol::{
     ledger::Ledger,
     sheet::{CheckedSheet, SheetId},
 };
 use std::collections::HashMap;
-
-/// Late sheets may take one part in this many of the shard's memory.
-const MEMORY_PARTS: u64 = 8;
 
 #[derive(Default)]
 pub(crate) struct LateSheets {
@@ -35,11 +29,7 @@ impl Intake {
     }
 
     pub(crate) fn keep_late_sheet(&mut self, sheet: CheckedSheet, ledger: &Ledger) {
-        let memory_bytes = self.memory_bytes / MEMORY_PARTS;
-        let usage = &self.late.usage;
-        let fits = usage.has_room(&sheet, Allowance::RECEIPTS, ledger)
-            && usage.has_share(&sheet, memory_bytes, ledger);
-        if self.wants_late_sheet(&sheet.id()) && self.objection(&sheet, fits, ledger).is_none() {
+        if self.wants_late_sheet(&sheet.id()) && self.objection(&sheet, &self.late.usage, ledger).is_none() {
             self.late.usage.add(&sheet);
             self.late.sheets.insert(sheet.id(), sheet);
         }

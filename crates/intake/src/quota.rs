@@ -11,8 +11,8 @@
 use crate::Intake;
 use bulkhead_primitives::Party;
 use bulkhead_protocol::{
-    ledger::{Deployment, Ledger},
-    sheet::CheckedSheet,
+    ledger::Ledger,
+    sheet::{CheckedSheet, Refusal},
 };
 use std::collections::HashMap;
 
@@ -40,71 +40,51 @@ impl Allowance {
     }
 }
 
-/// The memory that each party's sheets take.
+/// How much each party has sent.
 #[derive(Default, Clone)]
-pub(crate) struct Usage {
-    bytes: HashMap<Party, u64>,
-    total_bytes: u64,
+pub(crate) struct Usage(HashMap<Party, Sent>);
+
+#[derive(Default, Clone, Copy)]
+struct Sent {
+    bids: u64,
+    sheets: u64,
 }
 
 impl Usage {
-    pub fn has_room(&self, sheet: &CheckedSheet, allowance: Allowance, ledger: &Ledger) -> bool {
-        let header = &sheet.header;
-        let admission =
-            ledger.deployment(header.shard.window.deployment).and_then(|it| it.admission(header.party));
-        let limit_bytes = admission.map_or(0, |it| it.quota_bytes.saturating_mul(allowance.0));
-        self.with(sheet) <= limit_bytes
-    }
-
-    /// Whether the sheet fits its party's share of the memory that a worker has for the shard.
-    ///
-    /// Quotas may add up to more than that, since few parties fill theirs. So a quarter of it is set aside in
-    /// equal parts, and of the rest no party may have more than is left free (the dynamic threshold of Choudhury
-    /// and Hahne, 1998). Under pressure the largest senders are refused first.
-    pub fn has_share(&self, sheet: &CheckedSheet, memory_bytes: u64, ledger: &Ledger) -> bool {
-        let Some(deployment) = ledger.deployment(sheet.header.shard.window.deployment) else { return false };
-        let set_aside_bytes = memory_bytes / 4 / deployment.parties().max(1) as u64;
-        let fits_beside = |taken_bytes| {
-            let free_bytes = (memory_bytes / 4 * 3).saturating_sub(taken_bytes);
-            self.with(sheet) <= set_aside_bytes.max(free_bytes)
-        };
-        // The second sum is never the larger, and takes a look at every party.
-        fits_beside(self.total_bytes) || fits_beside(self.total_within_quotas(deployment))
-    }
-
-    /// A cheating operator can make us hold many quotas of one party. Those must not shut the other parties out.
-    fn total_within_quotas(&self, deployment: &Deployment) -> u64 {
-        let mut total_bytes = 0;
-        for (party, bytes) in &self.bytes {
-            let quota_bytes = deployment.admission(*party).map_or(0, |admission| admission.quota_bytes);
-            total_bytes += quota_bytes.min(*bytes);
+    /// Whether the sheet's party has room for it, by the quota of the sheet's own round. What the other parties
+    /// have sent plays no part.
+    pub fn check_room(
+        &self,
+        sheet: &CheckedSheet,
+        allowance: Allowance,
+        ledger: &Ledger,
+    ) -> Result<(), Refusal> {
+        let party = sheet.header.party;
+        let window = sheet.header.shard.window;
+        let admission = ledger.deployment(window.deployment).and_then(|it| it.admission(party));
+        let quota = admission.and_then(|it| it.quota(window.round)).ok_or(Refusal::NoMoreReceipts)?;
+        let sent = self.0.get(&party).copied().unwrap_or_default();
+        if sent.sheets >= quota.sheets.saturating_mul(allowance.0) {
+            return Err(Refusal::OverSheetQuota(quota.sheets));
         }
-        total_bytes
+        if sent.bids + sheet.header.bids.len() as u64 > quota.bids.saturating_mul(allowance.0) {
+            return Err(Refusal::OverBidQuota(quota.bids));
+        }
+        Ok(())
     }
 
-    /// What its party would have with this sheet.
-    fn with(&self, sheet: &CheckedSheet) -> u64 {
-        self.bytes.get(&sheet.header.party).unwrap_or(&0) + sheet.memory_bytes()
+    pub fn has_room(&self, sheet: &CheckedSheet, allowance: Allowance, ledger: &Ledger) -> bool {
+        self.check_room(sheet, allowance, ledger).is_ok()
     }
 
     pub fn add(&mut self, sheet: &CheckedSheet) {
-        *self.bytes.entry(sheet.header.party).or_default() += sheet.memory_bytes();
-        self.total_bytes += sheet.memory_bytes();
+        let sent = self.0.entry(sheet.header.party).or_default();
+        sent.bids += sheet.header.bids.len() as u64;
+        sent.sheets += 1;
     }
 }
 
 impl Intake {
-    /// Gives receipts for no more sheets than fit in this much memory, whatever the quotas add up to.
-    pub fn limit_memory(&mut self, memory_bytes: u64) {
-        self.memory_bytes = memory_bytes;
-    }
-
-    /// All that we hold counts, and not just our own book: else a party that sent each operator other sheets
-    /// would have its share seven times over. A sheet that we hold already takes no more.
-    pub(crate) fn has_memory_for(&self, sheet: &CheckedSheet, ledger: &Ledger) -> bool {
-        self.has(&sheet.id()) || self.store.usage.has_share(sheet, self.memory_bytes, ledger)
-    }
-
     /// Whether enough peers are talking for the window to go on, and it does not. An outage is no stall, so it
     /// gives a cheater no more room.
     pub(crate) fn is_stalled(&self, ledger: &Ledger) -> bool {

@@ -3,7 +3,10 @@
 //! Before the close, a receipt says that a sheet is in our book and on our disk. From the close on we say
 //! nothing until the log has fixed the set, and then give a receipt or a refusal that is final.
 
-use crate::{Effect, Intake, quota::Allowance};
+use crate::{
+    Effect, Intake,
+    quota::{Allowance, Usage},
+};
 use bulkhead_primitives::Party;
 use bulkhead_protocol::{
     bidder::Reply,
@@ -86,9 +89,7 @@ impl Intake {
     fn enter(&mut self, sheet: CheckedSheet, ledger: &Ledger) {
         let (party, id) = (sheet.header.party, sheet.id());
         if !self.store.place(&id).is_some_and(|place| self.book.members.contains(place)) {
-            let fits = self.book.usage.has_room(&sheet, Allowance::RECEIPTS, ledger)
-                && self.has_memory_for(&sheet, ledger);
-            if let Some(reason) = self.objection(&sheet, fits, ledger) {
+            if let Some(reason) = self.objection(&sheet, &self.book.usage, ledger) {
                 // Another operator may take the sheet all the same, and then its sender must hear of it.
                 self.waiting.add(party, id);
                 return self.refuse(party, vec![id], reason);
@@ -99,18 +100,16 @@ impl Intake {
         self.next_commit.receipts.push((party, id));
     }
 
-    /// Why we do not take the sheet. `fits` says whether its party has room for it.
-    pub(crate) fn objection(&self, sheet: &CheckedSheet, fits: bool, ledger: &Ledger) -> Option<Refusal> {
+    /// Why we do not take the sheet. `usage` is what counts against its party's quota.
+    pub(crate) fn objection(&self, sheet: &CheckedSheet, usage: &Usage, ledger: &Ledger) -> Option<Refusal> {
         let deployment = ledger.deployment(self.seat.shard.window.deployment);
         let admission = deployment.and_then(|deployment| deployment.admission(sheet.header.party));
         if sheet.header.shard != self.seat.shard {
             Some(Refusal::Malformed)
         } else if admission.is_none_or(|admission| admission.until_round.is_some()) {
             Some(Refusal::NoMoreReceipts)
-        } else if !fits {
-            Some(Refusal::OverQuota)
         } else {
-            None
+            usage.check_room(sheet, Allowance::RECEIPTS, ledger).err()
         }
     }
 

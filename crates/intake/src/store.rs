@@ -8,7 +8,6 @@ use std::collections::HashMap;
 pub(crate) struct Store {
     sheets: Vec<CheckedSheet>,
     places: HashMap<SheetId, u32>,
-    pub usage: Usage,
 }
 
 impl Store {
@@ -27,7 +26,6 @@ impl Store {
     pub fn insert(&mut self, sheet: CheckedSheet) -> u32 {
         let place = self.sheets.len() as u32;
         self.places.insert(sheet.id(), place);
-        self.usage.add(&sheet);
         self.sheets.push(sheet);
         place
     }

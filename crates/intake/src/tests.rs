@@ -250,7 +250,7 @@ fn a_party_over_its_quota_harms_nobody_else() {
     let mut bench = Bench::new(0);
     let sheets: Vec<_> = (0..21).map(|version| bench.sheet(0, version)).chain([bench.sheet(1, 1)]).collect();
     sheets.iter().for_each(|sheet| bench.submit(sheet, 0..7));
-    assert_eq!(bench.refusals, [(bench.id(&sheets[20]), Refusal::OverQuota)].into());
+    assert_eq!(bench.refusals, [(bench.id(&sheets[20]), Refusal::OverSheetQuota(20))].into());
     assert!(bench.is_saved(&sheets[19]) && bench.is_saved(&sheets[21]));
 }
 

@@ -90,6 +90,8 @@ pub struct Status {
     /// microseconds of Unix time.
     pub grace_used: Vec<(String, u64)>,
     pub sent_bytes: u64,
+    /// What each of its workers has.
+    pub worker_memory_bytes: u64,
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]

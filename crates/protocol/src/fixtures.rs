@@ -5,9 +5,10 @@ use crate::{
     genesis::{FORMAT, Genesis},
     incarnation::{Incarnation, Scope},
     ledger::{Entry, Ledger},
+    limits::{Capacity, Quota},
     motion::{Bidder, Change, Motion, Program, Schedule},
     seal::{Extent, HeldSeal, Hold, Seal},
-    sheet::{Bid, Header, Sheet, memory_bytes},
+    sheet::{Bid, Header, Sheet},
 };
 use bulkhead_primitives::{
     Certificate, Committee, Digest, OperatorId, Party, SecretKey, Shard, Signed, Statement,
@@ -16,8 +17,9 @@ use bytes::Bytes;
 
 pub const BIDDERS: u32 = 4;
 pub const AUCTIONS: u32 = 4;
-/// Room for 20 sheets of one bid.
-pub const QUOTA_BYTES: u64 = 20 * memory_bytes(1, 4);
+pub const QUOTA: Quota = Quota { bids: 40, sheets: 20, slots: 256 };
+/// Room for two parties more than are admitted.
+pub const CAPACITY: Capacity = Capacity { bids: 6 * QUOTA.bids, sheets: 6 * QUOTA.sheets, memory_bytes: 0 };
 
 pub fn operator_key(operator: OperatorId) -> SecretKey {
     SecretKey::from_seed(&[operator.0; 32])
@@ -57,15 +59,11 @@ pub fn ledger_of(committee: Committee, shards: u16) -> Ledger {
         },
         shards,
         shape: bulkhead_sharing::Shape::SMALL,
+        capacity: CAPACITY,
         max_auction_bids: Some(5 * 256),
         batch_bytes: 256 << 20,
     });
-    let bidder = |party| Bidder {
-        party,
-        key: bidder_key(party).public().clone(),
-        quota_bytes: QUOTA_BYTES,
-        slots: 256,
-    };
+    let bidder = |party| Bidder { party, key: bidder_key(party).public().clone(), quota: QUOTA };
     let parameters = vec![vec![party(0).to_word()]; AUCTIONS as usize];
     for change in [
         Change::Deploy { program, schedule: Schedule::BY_HAND },

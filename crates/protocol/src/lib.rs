@@ -21,6 +21,7 @@ pub mod form;
 pub mod genesis;
 pub mod incarnation;
 pub mod ledger;
+pub mod limits;
 pub mod motion;
 pub mod operator;
 pub mod page;

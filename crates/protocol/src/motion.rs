@@ -1,6 +1,9 @@
 //! Changes that take the approval of five operators.
 
-use crate::form::Form;
+use crate::{
+    form::Form,
+    limits::{Capacity, Quota},
+};
 use bulkhead_primitives::{AuctionId, DeploymentId, Digest, Party, PublicKey, Statement, Time, Window};
 use bulkhead_sharing::Shape;
 use bytes::Bytes;
@@ -29,6 +32,13 @@ pub enum Change {
     Admit {
         deployment: DeploymentId,
         bidders: Vec<Bidder>,
+    },
+    /// Gives admitted parties other quotas, from the first round that is not yet open.
+    Limit {
+        deployment: DeploymentId,
+        /// `None` leaves it as it is.
+        capacity: Option<Capacity>,
+        quotas: Vec<(Party, Quota)>,
     },
     /// Its sheets get no more receipts, and count for nothing from the first round that is not yet open.
     Revoke {
@@ -65,6 +75,8 @@ pub struct Program {
     /// Auction `k` is in shard `k % shards`.
     pub shards: u16,
     pub shape: Shape,
+    /// The capacity that the deployment starts with. A [`Change::Limit`] may state another.
+    pub capacity: Capacity,
     /// The most bids that one input may have in one auction: as many as the operators' budget for an auction
     /// pays for. The ledger admits no party whose slots could add up to more. `None` is no budget.
     pub max_auction_bids: Option<u64>,
@@ -83,10 +95,7 @@ impl Program {
 pub struct Bidder {
     pub party: Party,
     pub key: PublicKey,
-    /// How much memory its sheets may take in one shard of one window.
-    pub quota_bytes: u64,
-    /// It may use only the slots below this, however many an input has.
-    pub slots: u16,
+    pub quota: Quota,
 }
 
 /// Windows close one after another, a period apart.

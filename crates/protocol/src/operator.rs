@@ -56,7 +56,7 @@ pub struct Policy {
     pub epoch_s: u64,
     /// How long old seeds outlive their last use, so that recipients can still fetch their pad keys.
     pub old_seeds_s: u64,
-    /// The memory that a worker has for one shard of one window.
+    /// The memory that a worker has. The operator approves no capacity that needs more.
     pub memory_mib: u64,
 }
 

@@ -15,17 +15,6 @@ use std::{ops::Deref, sync::Arc};
 /// The most that one sheet may weigh.
 pub const MAX_SHEET_BYTES: u64 = 1 << 20;
 
-/// What a party's sheets may take in one shard of one window, unless its admission says otherwise.
-pub const DEFAULT_QUOTA_BYTES: u64 = 640 << 20;
-
-/// The memory that a worker needs for a sheet with so many bids, whose clear and sealed parts have so many bytes.
-///
-/// The sheet itself is the least of it. Its id is in seven books and an index, it is copied into the journal and
-/// the record, and each bid becomes shares and leaves a trace in the computation. Journal 115 has the measurements.
-pub const fn memory_bytes(bids: usize, payload_bytes: usize) -> u64 {
-    (1536 + 512 * bids + 8 * payload_bytes) as u64
-}
-
 /// Everything in a sheet that is public. The pad on the sealed bytes is keyed by its digest.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Header {
@@ -97,19 +86,28 @@ pub enum Refusal {
     Malformed,
     #[error("the sheet is not signed by its party's key")]
     BadSignature,
-    #[error("the party has used up its quota for this window")]
-    OverQuota,
+    #[error("the sheet would take the party past its quota of {0} bids in this shard of the window")]
+    OverBidQuota(u64),
+    #[error("the party has used up its quota of {0} sheets in this shard of the window")]
+    OverSheetQuota(u64),
     #[error("the party's admission has been revoked, so it gets no more receipts")]
     NoMoreReceipts,
-    #[error("the party was admitted with {0} slots, and the sheet has a bid beyond them")]
+    #[error("the party has {0} slots in this round, and the sheet has a bid beyond them")]
     BeyondSlots(u16),
+    #[error("the party is admitted from round {0} on, since the rounds before it had no room")]
+    AdmittedFrom(u64),
 }
 
 impl Refusal {
     /// Whether an honest operator says this only of a sheet that it can never receipt. The others depend on what
     /// it had seen by then: its peers may have taken the sheet, which then counts.
     pub fn is_final(self) -> bool {
-        !self.may_pass() && !matches!(self, Self::OverQuota | Self::NoMoreReceipts)
+        !self.may_pass() && !self.is_objection()
+    }
+
+    /// Whether the operator will not receipt the sheet, although its peers may.
+    pub fn is_objection(self) -> bool {
+        matches!(self, Self::OverBidQuota(_) | Self::OverSheetQuota(_) | Self::NoMoreReceipts)
     }
 
     /// Whether an honest operator that is behind in the log might say this of a good sheet.
@@ -126,11 +124,6 @@ impl Sheet {
 
     pub fn id(&self, genesis: &Digest) -> SheetId {
         identify(&self.header.digest(genesis), &self.sealed)
-    }
-
-    /// What the sheet counts for against a quota.
-    pub fn memory_bytes(&self) -> u64 {
-        memory_bytes(self.header.bids.len(), self.header.clear.len() + self.sealed.len())
     }
 
     /// About the size of the sheet itself, which is what counts in a frame or a queue.
@@ -164,6 +157,7 @@ impl Sheet {
         if admission.until_round.is_some_and(|until| window.round >= until) {
             return Err(Refusal::Revoked);
         }
+        let quota = admission.quota(window.round).ok_or(Refusal::AdmittedFrom(admission.first_quota().0))?;
         if self.header.program != program.hash {
             return Err(Refusal::WrongProgram);
         }
@@ -186,8 +180,8 @@ impl Sheet {
                 .filter(|form| form.may_come_from(*party, parameters))
                 .ok_or(Refusal::MayNotGive { auction, input, slot })?;
             // The check of the largest auction at admission rests on this.
-            if u16::from(slot) >= admission.slots {
-                return Err(Refusal::BeyondSlots(admission.slots));
+            if u16::from(slot) >= quota.slots {
+                return Err(Refusal::BeyondSlots(quota.slots));
             }
             if !withdrawn {
                 clear_bytes += form.clear_bytes;

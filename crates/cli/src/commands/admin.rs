@@ -1,18 +1,20 @@
+mod limits;
+
 use crate::{
     access::{self, Access},
-    deployment::{Compilation, slots_that_fit},
+    deployment::Compilation,
     tables,
-    values::seconds,
+    values::{seconds, size},
 };
 use anyhow::{Context, Result, ensure};
 use bulkhead_client::Admin;
 use bulkhead_harness::record::PublicRecord;
 use bulkhead_host::Host;
 use bulkhead_language::interface::Interface;
-use bulkhead_primitives::{Party, PublicKey, Time, Window};
+use bulkhead_primitives::{Party, Time, Window};
 use bulkhead_protocol::{
     ledger::Deployment,
-    motion::{Bidder, Change, Motion, Schedule},
+    motion::{Change, Motion, Schedule},
 };
 use bulkhead_workload::{Listing, check_state_keys};
 use std::{path::PathBuf, time::Duration};
@@ -50,18 +52,30 @@ enum Action {
         compilation: Compilation,
     },
     /// Admit bidders. A party keeps its first key for good
+    ///
+    /// By default each gets an equal part of its role's share of the capacity. If a role outgrows the number of
+    /// members that its share was cut for, it is cut anew for those that have the default quota.
     Admit {
         /// The name under which the program is deployed
         deployment: String,
         /// As in carrier-3=9f86d081...
         #[arg(required = true, value_name = "PARTY=KEY")]
         bidders: Vec<String>,
-        /// How much memory the sheets of each may take in one shard of one window
-        #[arg(long, value_name = "BYTES", default_value_t = bulkhead_protocol::sheet::DEFAULT_QUOTA_BYTES)]
-        quota: u64,
-        /// How many slots each may use [default: 256, or fewer if the deployment's budget calls for it]
-        #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=256))]
-        slots: Option<u16>,
+        #[command(flatten)]
+        quota: limits::QuotaOptions,
+    },
+    /// Show the capacity and the quotas, or change them from the first round that is not yet open
+    Limit {
+        /// The name under which the program is deployed
+        deployment: String,
+        /// Whose quotas to change: a party, as in carrier-3, or all of a role, as in carrier
+        #[arg(value_name = "PARTY|ROLE")]
+        parties: Vec<String>,
+        #[command(flatten)]
+        quota: limits::QuotaOptions,
+        /// State the capacity that this much memory for each shard pays for, as in 16GiB
+        #[arg(long, value_name = "SIZE", value_parser = size)]
+        memory: Option<u64>,
     },
     /// Revoke a bidder's admission
     Revoke {
@@ -152,7 +166,10 @@ impl Office {
     /// Gives what was done, in words.
     async fn act(&self, action: Action) -> Result<String> {
         match action {
-            Action::Deploy { file, name, clock, compilation } => {
+            Action::Deploy { file, name, clock, mut compilation } => {
+                if compilation.memory.is_none() {
+                    compilation.memory = Some(self.memory_for_a_shard(&compilation).await);
+                }
                 let rule = compilation.compile_file(&file)?;
                 let name = name.unwrap_or_else(|| rule.interface().name.clone());
                 let program = compilation.describe(&name, &rule, access::most_workers(self.admin.cluster()));
@@ -165,8 +182,9 @@ impl Office {
                     .await?;
                 Ok(done)
             }
-            Action::Admit { deployment, bidders, quota, slots } => {
-                self.admit(&deployment, &bidders, quota, slots).await
+            Action::Admit { deployment, bidders, quota } => self.admit(&deployment, &bidders, quota).await,
+            Action::Limit { deployment, parties, quota, memory } => {
+                self.limit(&deployment, &parties, quota, memory).await
             }
             Action::Revoke { deployment, party: name } => {
                 let (deployment, interface) = self.find(&deployment).await?;
@@ -221,41 +239,6 @@ impl Office {
                 Ok(format!("retired `{name}`"))
             }
         }
-    }
-
-    async fn admit(
-        &self,
-        name: &str,
-        bidders: &[String],
-        quota_bytes: u64,
-        slots: Option<u16>,
-    ) -> Result<String> {
-        let (deployment, interface) = self.find(name).await?;
-        let keys = bidders.iter().map(|text| read_bidder(&interface, text)).collect::<Result<Vec<_>>>()?;
-        // An administrator who comes after the others have admitted these parties must arrive at their motion.
-        let admitted = keys.first().and_then(|(party, _)| deployment.admission(*party));
-        let largest_auction =
-            |slots| deployment.largest_auction(keys.iter().map(|(party, _)| (*party, slots)));
-        let slots = slots.or(admitted.map(|admission| admission.slots));
-        let slots = slots.unwrap_or_else(|| slots_that_fit(&deployment.program, largest_auction));
-        if let Some(most) = deployment.program.max_auction_bids
-            && admitted.is_none()
-        {
-            let bids = largest_auction(slots);
-            ensure!(
-                bids <= most,
-                "with {slots} slots each, one input could have {bids} bids in an auction, and the budget pays for {most}"
-            );
-        }
-
-        let done = match slots {
-            256 => format!("admitted {}", keys.len()),
-            _ => format!("admitted {}, with {slots} slots each", keys.len()),
-        };
-        let bidders =
-            keys.into_iter().map(|(party, key)| Bidder { party, key, quota_bytes, slots }).collect();
-        self.enact(Change::Admit { deployment: deployment.id, bidders }).await?;
-        Ok(done)
     }
 
     async fn enact(&self, change: Change) -> Result<()> {
@@ -318,10 +301,4 @@ fn party(interface: &Interface, name: &str) -> Result<Party> {
     interface
         .party_named(name)
         .with_context(|| format!("this program has no party `{name}`; its parties have names like {example}"))
-}
-
-fn read_bidder(interface: &Interface, text: &str) -> Result<(Party, PublicKey)> {
-    let (name, key) = text.split_once('=').with_context(|| format!("`{text}` is not PARTY=KEY"))?;
-    let key = key.parse::<PublicKey>().with_context(|| format!("the key of {name}"))?;
-    Ok((party(interface, name)?, key))
 }

@@ -255,14 +255,27 @@ impl Bidder {
             tickets => tickets?,
         };
         let mut unsaved = None;
+        let mut objection = None;
         for ticket in tickets {
             let (sheet, bids) = (ticket.sheet, ticket.orders.len());
             let fate = self.patiently(ticket.verdict()).await.ok().transpose()?.map(|verdict| verdict.fate);
             self.client.flush().await?;
-            print_line(
-                json!({"round": window.round, "sheet": sheet, "bids": bids, "status": describe(fate)}),
-            )?;
+            let mut line =
+                json!({"round": window.round, "sheet": sheet, "bids": bids, "status": describe(fate)});
+            if fate.is_none() {
+                let sheets = self.client.sheets(window.round).await?;
+                if let Some(reason) =
+                    sheets.iter().find(|it| it.sheet.id == sheet).and_then(|it| it.objection)
+                {
+                    line["objection"] = reason.to_string().into();
+                    objection = Some(reason);
+                }
+            }
+            print_line(line)?;
             unsaved = unsaved.or((fate != Some(Fate::Saved)).then_some(fate));
+        }
+        if let Some(reason) = objection {
+            bail!("the operators do not take a sheet: {reason}");
         }
         match unsaved {
             None => Ok(()),

@@ -33,8 +33,8 @@ pub struct Arguments {
     /// Precompute nothing before a close
     #[arg(long)]
     cold: bool,
-    /// The memory that a worker has for one shard of one window
-    #[arg(long, value_name = "MIB", default_value_t = Policy::default().memory_mib)]
+    /// The memory that each worker has, as in 512MiB or 8GiB
+    #[arg(long, value_name = "SIZE", default_value = "8GiB", value_parser = crate::values::size)]
     memory: u64,
     /// Whether a restarted node may trust its own disk when the others cannot move without it
     ///
@@ -106,7 +106,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
             host.starts_with('[') || host == "localhost" || host.parse::<std::net::IpAddr>().is_ok();
         (!is_address).then(|| format!("0.0.0.0:{port}"))
     };
-    let policy = Policy { cold, memory_mib: memory, grace: grace == Grace::On, ..Policy::default() };
+    let policy = Policy { cold, memory_mib: memory >> 20, grace: grace == Grace::On, ..Policy::default() };
     layout.write(&sites, policy, listen)?;
     eprintln!("note: {}", grace.risk());
     crate::print_line(commands.join("\n"))

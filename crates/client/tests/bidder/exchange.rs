@@ -11,6 +11,7 @@ use bulkhead_protocol::{
     admin::Phase,
     bidder::Reply,
     genesis::{Cluster, Contact},
+    limits::Quota,
     motion::{Bidder, Change, Schedule},
     operator::Policy,
 };
@@ -43,14 +44,14 @@ pub struct Setup {
     pub source: &'static str,
     /// The parameters of the first round's auctions.
     pub auctions: Vec<Vec<u64>>,
-    pub quota_bytes: u64,
+    pub quota: Quota,
     pub policy: Policy,
 }
 
 impl Default for Setup {
     fn default() -> Self {
         let auctions = vec![vec![SHIPPER.to_word(), 100]; AUCTIONS];
-        Self { source: LANE, auctions, quota_bytes: 16 << 20, policy: Policy::default() }
+        Self { source: LANE, auctions, quota: Quota::UNLIMITED, policy: Policy::default() }
     }
 }
 
@@ -88,7 +89,7 @@ impl Exchange {
         Self::set_up(world, Setup::default()).await
     }
 
-    pub async fn set_up(world: World, Setup { source, auctions, quota_bytes, policy }: Setup) -> Self {
+    pub async fn set_up(world: World, Setup { source, auctions, quota, policy }: Setup) -> Self {
         let contact = |operator: OperatorId| Contact {
             key: operator_key(operator).public().clone(),
             control: format!("{operator}:100"),
@@ -103,8 +104,7 @@ impl Exchange {
 
         let engine = Engine::new(bulkhead_compiler::compile(source, Default::default()).unwrap().into());
         let program = bulkhead_deployment::describe("lane", source, &engine, 1, Shape::SMALL).into();
-        let bidder =
-            |party| Bidder { party, key: party_key(party).public().clone(), quota_bytes, slots: 256 };
+        let bidder = |party| Bidder { party, key: party_key(party).public().clone(), quota };
         admin.change(Change::Deploy { program, schedule: Schedule::BY_HAND }).await.unwrap();
         admin
             .change(Change::Admit { deployment: 0, bidders: [CARRIER, SHIPPER].map(bidder).into() })

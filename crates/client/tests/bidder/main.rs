@@ -411,6 +411,27 @@ fn a_revoked_bidder_hears_the_objection_at_once_and_the_verdict_only_after_the_c
         let progress = carrier.sheets(0).await.unwrap().remove(0);
         assert_eq!((progress.objection, progress.fate), (Some(Refusal::NoMoreReceipts), None));
         assert_eq!(exchange.results(&carrier).await, []);
-        assert_eq!(ticket.verdict().await.unwrap().fate, Fate::Refused(Refusal::Late));
+        assert_eq!(ticket.verdict().await.unwrap().fate, Fate::Refused(Refusal::NoMoreReceipts));
+    });
+}
+
+#[test]
+fn a_bidder_over_its_quota_is_told_so_after_the_close_too_and_after_its_own_restart() {
+    let quota = bulkhead_protocol::limits::Quota { bids: 1, sheets: 5, slots: 1 };
+    test_with(Setup { quota, ..Setup::default() }, |exchange| async move {
+        let carrier = exchange.client(CARRIER).await;
+        assert_eq!(send(&carrier, offer(0, 400)).await, Fate::Saved);
+        let sheet = carrier.submit(WINDOW, vec![offer(1, 400)]).await.unwrap().remove(0).sheet;
+        exchange.world.sleep(A_WHILE).await;
+        exchange.machine(CARRIER).crash();
+        exchange.admin.close(WINDOW).await;
+        exchange.world.sleep(A_WHILE).await;
+
+        let carrier = exchange.client(CARRIER).await;
+        carrier.sheets(0).await.unwrap();
+        exchange.world.sleep(A_WHILE).await;
+        let sheets = carrier.sheets(0).await.unwrap();
+        let fate = sheets.iter().find(|progress| progress.sheet.id == sheet).unwrap().fate;
+        assert_eq!(fate, Some(Fate::Refused(Refusal::OverBidQuota(1))));
     });
 }

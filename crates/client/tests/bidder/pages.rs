@@ -34,7 +34,7 @@ const NOTICE_BOARD: &str = "
 
 fn notice_board() -> Setup {
     let auctions = vec![vec![SHIPPER.to_word(), 100]; 8];
-    Setup { source: NOTICE_BOARD, auctions, quota_bytes: 1 << 30, ..Setup::default() }
+    Setup { source: NOTICE_BOARD, auctions, ..Setup::default() }
 }
 
 fn small_frames_only() -> Lie {

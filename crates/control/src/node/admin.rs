@@ -99,6 +99,7 @@ impl Node {
                 .collect(),
             motions: self.motions.status(),
             named: self.ledger.named().iter().copied().collect(),
+            worker_memory_bytes: self.seat.config.policy.memory_bytes(),
             grace_ms: self.seat.config.policy.grace().map(|grace| grace.as_millis() as u64),
             grace_used: self.vault.contents.grace_used.clone().into_iter().collect(),
             sent_bytes: self.seat.host.sent_bytes(),

@@ -10,7 +10,7 @@ use bulkhead_host::{Sender, Task};
 use bulkhead_primitives::{Certificate, Committee, Digest, OperatorId, Signature, Statement, codec};
 use bulkhead_protocol::{
     admin::{MOTION_BYTES_MAX, Reply},
-    ledger::{Entry, Rejection},
+    ledger::{Entry, Ledger, Rejection},
     motion::{Change, Motion},
 };
 use std::{
@@ -101,6 +101,30 @@ fn check(motion: &Motion, committee: Committee) -> Verdict {
     }
 }
 
+/// Whether this operator's workers have the memory for the capacity that a motion states, if it states one.
+fn check_memory(change: &Change, ledger: &Ledger, workers: usize, worker_bytes: u64) -> Verdict {
+    let (capacity, shards) = match change {
+        Change::Deploy { program, .. } => (program.capacity, program.shards),
+        Change::Limit { deployment, capacity: Some(capacity), .. } => {
+            // A node that is behind in the log must not approve what it cannot judge.
+            let deployment =
+                ledger.deployment(*deployment).ok_or(Rejection::UnknownDeployment.to_string())?;
+            (*capacity, deployment.program.shards)
+        }
+        _ => return Ok(()),
+    };
+    let available_bytes = bulkhead_deployment::sizing::memory_for_a_shard(worker_bytes, workers, shards);
+    if capacity.memory_bytes > available_bytes {
+        return Err(format!(
+            "the capacity needs {} MiB for each shard, and this operator's `memory_mib` leaves {} MiB for each; \
+             state less with --memory, and an --auction-budget of a quarter of that at most",
+            capacity.memory_bytes.div_ceil(1 << 20),
+            available_bytes >> 20
+        ));
+    }
+    Ok(())
+}
+
 impl Node {
     /// Gives the answer if there is one already.
     pub(super) fn approve(&mut self, motion: Motion, admin: &Sender) -> Option<Reply> {
@@ -110,6 +134,11 @@ impl Node {
         }
         if self.motions.pending.len() == PENDING_MAX && !self.motions.pending.contains_key(&digest) {
             return Some(Reply::Declined { serial, reason: "too many motions are waiting already".into() });
+        }
+        let worker_bytes = self.seat.config.policy.memory_bytes();
+        let workers = self.seat.config.workers.len();
+        if let Err(reason) = check_memory(&motion.change, &self.ledger, workers, worker_bytes) {
+            return Some(Reply::Declined { serial, reason });
         }
         let pending = self.motions.pending.entry(digest).or_insert_with(|| {
             let (copy, committee) = (motion.clone(), self.seat.committee);

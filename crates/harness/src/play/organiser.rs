@@ -7,14 +7,13 @@ use bulkhead_language::interface::MAX_SLOTS;
 use bulkhead_primitives::{DeploymentId, Party, SecretKey};
 use bulkhead_protocol::{
     admin::{Status, WorkerStatus},
+    limits::{Capacity, Quota},
     motion::{Bidder, Change, Schedule},
 };
 use bulkhead_workload::Listing;
 use futures::{StreamExt, TryStreamExt, stream};
 use std::{sync::Arc, time::Duration};
 
-/// The player speaks for every bidder, so each gets whatever its workload needs.
-const QUOTA_BYTES: u64 = 1 << 40;
 const BIDDERS_IN_A_MOTION: usize = 10_000;
 const ROUNDS_LISTED_AT_ONCE: usize = 8;
 /// From setting the clock to the first window's opening, besides the time that a motion takes.
@@ -27,6 +26,7 @@ const SERVING_PATIENCE: [Duration; 2] = [Duration::from_secs(20), Duration::from
 impl Play {
     pub(super) async fn deploy(&self, script: &dyn Script) -> Result<DeploymentId> {
         let mut program = Box::new(self.program.clone());
+        program.capacity = Capacity::UNLIMITED;
         // A budget guards against bidders that fill all their slots. These send the workload and nothing more.
         let parties: Vec<_> = script.parties().into_iter().map(|party| (party, MAX_SLOTS)).collect();
         let largest_auction = program.form.largest_auction(&parties);
@@ -41,8 +41,8 @@ impl Play {
         let bidder = |(party, key): &(Party, SecretKey)| Bidder {
             party: *party,
             key: key.public().clone(),
-            quota_bytes: QUOTA_BYTES,
-            slots: MAX_SLOTS,
+            // The player speaks for every bidder, so each gets whatever its workload needs.
+            quota: Quota::UNLIMITED,
         };
         for some in keys.chunks(BIDDERS_IN_A_MOTION) {
             self.admin

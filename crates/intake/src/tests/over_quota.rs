@@ -1,6 +1,12 @@
 //! A party signs far more than its quota, and cheating operators spread those sheets while honest ones recover.
 
 use super::*;
+use bulkhead_protocol::{
+    fixtures::{QUOTA, bidder_key, header, motion},
+    limits::Quota,
+    motion::Change,
+    sheet::Bid,
+};
 
 /// As many sheets of one party as a book may hold at first.
 const FULL_BOOK: u64 = 7 * 20;
@@ -62,42 +68,63 @@ fn one_cheater_cannot_swell_the_books_of_those_who_recover() {
     assert!(agreed.len() as u64 <= FULL_BOOK);
 }
 
+/// No operator cheats. Every operator follows the others' books, so it holds seven quotas of each flooding party.
 #[test]
-fn quotas_that_add_up_to_more_than_the_memory_leave_room_for_a_small_party() {
+fn parties_that_send_each_operator_other_sheets_cost_another_party_none_of_its_quota() {
     let mut bench = Bench::new(0);
-    let memory_bytes = 32 * bench.sheet(0, 0).memory_bytes();
-    bench.nodes[0].intake.limit_memory(memory_bytes);
-    for party in 0..3 {
-        for version in 0..20 {
-            bench.submit(&bench.sheet(party, version), [0]);
-        }
-    }
-    let small = bench.sheet(3, 0);
-    bench.submit(&small, [0]);
-
-    let held = bench.nodes[0].intake.sheets();
-    assert!(held.iter().any(|sheet| sheet.id() == bench.id(&small)));
-    assert!(held.iter().map(|sheet| sheet.memory_bytes()).sum::<u64>() <= memory_bytes);
-}
-
-/// No operator cheats. Every operator follows the others' books, so it holds the sheets that any of them took.
-#[test]
-fn a_party_that_sends_each_operator_other_sheets_does_not_get_seven_shares_of_the_memory() {
-    let mut bench = Bench::new(0);
-    let memory_bytes = 32 * bench.sheet(0, 0).memory_bytes();
-    for node in &mut bench.nodes {
-        node.intake.limit_memory(memory_bytes);
-    }
-    for turn in 0..20 {
-        for operator in 0..7 {
-            bench.submit(&bench.sheet(0, 7 * turn + operator as u64), [operator]);
+    for turn in 0..=QUOTA.sheets {
+        for party in 0..3 {
+            for operator in 0..7 {
+                bench.submit(&bench.sheet(party, 7 * turn + operator as u64), [operator]);
+            }
         }
         bench.wait(4);
     }
-    let held_bytes: u64 = bench.nodes[0].intake.sheets().iter().map(|sheet| sheet.memory_bytes()).sum();
-    assert!(held_bytes <= memory_bytes, "{held_bytes} of {memory_bytes}");
+    bench.wait(10);
+    assert_eq!(bench.nodes[0].intake.sheets().len() as u64, 3 * FULL_BOOK);
 
-    let small = bench.sheet(3, 0);
-    bench.submit(&small, 0..7);
-    assert!(bench.is_saved(&small));
+    let honest: Vec<_> = (0..QUOTA.sheets).map(|version| bench.sheet(3, version)).collect();
+    for sheet in &honest {
+        bench.submit(sheet, 0..7);
+        assert!(bench.is_saved(sheet));
+    }
+    bench.close(0..7);
+    let agreed = bench.agreed();
+    assert!(honest.iter().all(|sheet| agreed.contains(&bench.id(sheet))));
+}
+
+#[test]
+fn bids_are_counted_apart_from_sheets() {
+    let mut bench = Bench::new(0);
+    let mut withdraw = |first_version: u64, count: u64| {
+        let mut header = header(SHARD, party(0), 0);
+        let withdrawal = Bid { withdrawn: true, ..header.bids[0] };
+        header.bids =
+            (first_version..first_version + count).map(|version| Bid { version, ..withdrawal }).collect();
+        let sheet = Sheet::sign(header, Bytes::new(), bench.ledger.roster().genesis(), &bidder_key(party(0)));
+        bench.submit(&sheet, 0..7);
+        bench.refusals.get(&bench.id(&sheet)).copied()
+    };
+    assert_eq!(withdraw(0, QUOTA.bids - 1), None);
+    assert_eq!(withdraw(100, 2), Some(Refusal::OverBidQuota(QUOTA.bids)));
+    assert_eq!(withdraw(200, 1), None);
+}
+
+/// The books are twenty times the new quota. Judged by that, no peer would follow them, and the window would stall.
+#[test]
+fn a_quota_that_is_lowered_while_a_round_is_open_leaves_its_books_whole() {
+    let mut bench = Bench::new(0);
+    let sheets: Vec<_> = (0..QUOTA.sheets).map(|version| bench.sheet(0, version)).collect();
+    for sheet in &sheets[..10] {
+        bench.submit(sheet, 0..7);
+    }
+    let quotas = vec![(party(0), Quota { bids: 1, sheets: 1, slots: 1 })];
+    let lowering = motion(&bench.ledger, Change::Limit { deployment: 0, capacity: None, quotas });
+    bench.ledger.apply(&lowering).unwrap();
+    for sheet in &sheets[10..] {
+        bench.submit(sheet, 0..7);
+    }
+    assert!(sheets.iter().all(|sheet| bench.is_saved(sheet)));
+    bench.close(0..7);
+    assert_eq!(bench.agreed().len(), sheets.len());
 }

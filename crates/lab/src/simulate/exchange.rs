@@ -8,7 +8,10 @@ use bulkhead_engine::Engine;
 use bulkhead_host::{Host, Rng};
 use bulkhead_language::ir;
 use bulkhead_primitives::{Committee, DeploymentId, Party, SecretKey, Shard, Window};
-use bulkhead_protocol::motion::{Bidder, Change, Motion, Program, Schedule};
+use bulkhead_protocol::{
+    limits::Quota,
+    motion::{Bidder, Change, Motion, Program, Schedule},
+};
 use bulkhead_sharing::Shape;
 use bulkhead_workload::{Arbitrary, Tidewater, Workload};
 use rand::RngExt;
@@ -108,8 +111,7 @@ impl Exchange {
         let bidder = |(party, key): (&Party, &SecretKey)| Bidder {
             party: *party,
             key: key.public().clone(),
-            quota_bytes: 8 << 20,
-            slots: 256,
+            quota: Quota { bids: 16_000, sheets: 4_000, slots: 256 },
         };
         let admission = Change::Admit { deployment, bidders: self.keys.iter().map(bidder).collect() };
         let listings = (0..self.workload.rounds).map(|round| {

@@ -1,9 +1,10 @@
 //! One deployed program: its bidders, its auctions, and how far its windows have come.
 
-use super::{Rejection, require};
+use super::{Admission, Rejection, require};
 use crate::{
     close::{MOVES_MAX, MoveClose, Moves},
-    motion::{Bidder, Program, Schedule},
+    limits::Capacity,
+    motion::{Program, Schedule},
     seal::Seal,
 };
 use bulkhead_primitives::{
@@ -31,8 +32,9 @@ pub struct Deployment {
     pub program: Program,
     pub schedule: Schedule,
     moves: Moves,
-    admissions: Arc<BTreeMap<Party, Admission>>,
-    parties: Arc<BTreeMap<[u8; 32], Party>>,
+    pub(super) capacity: Capacity,
+    pub(super) admissions: Arc<BTreeMap<Party, Admission>>,
+    pub(super) parties: Arc<BTreeMap<[u8; 32], Party>>,
     listings: BTreeMap<u64, Arc<Vec<Vec<u64>>>>,
     seals: BTreeMap<Shard, Vec<Signed<Seal>>>,
     /// The epoch of the rounds from each of these on.
@@ -41,17 +43,6 @@ pub struct Deployment {
     first_open: Window,
     first_future_round: u64,
     retired: bool,
-}
-
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Admission {
-    pub key: PublicKey,
-    pub quota_bytes: u64,
-    pub slots: u16,
-    /// The earliest window that was not yet agreed when the party was admitted.
-    pub since: Window,
-    /// Set once the party is revoked: the first round in which its sheets are invalid.
-    pub until_round: Option<u64>,
 }
 
 /// How far a window has come.
@@ -71,6 +62,7 @@ impl Deployment {
     pub(super) fn new(id: DeploymentId, program: Program, schedule: Schedule, epoch: Epoch) -> Self {
         Self {
             id,
+            capacity: program.capacity,
             program,
             schedule,
             moves: Moves::default(),
@@ -170,51 +162,6 @@ impl Deployment {
 
     pub fn seals(&self, shard: Shard) -> &[Signed<Seal>] {
         self.seals.get(&shard).map_or(&[], Vec::as_slice)
-    }
-
-    pub(super) fn allows_admitting(&self, bidders: &[Bidder]) -> Result<(), Rejection> {
-        let (mut parties, mut keys) = (BTreeSet::new(), BTreeSet::new());
-        for Bidder { party, key, .. } in bidders {
-            require(party.number <= Party::MAX_NUMBER, "a party's number is too large")?;
-            require(
-                self.admission(*party).is_none() && parties.insert(party),
-                "a party is admitted already",
-            )?;
-            require(
-                self.party_with_key(key).is_none() && keys.insert(key),
-                "a key belongs to another party",
-            )?;
-        }
-        let largest_auction = self.largest_auction(bidders.iter().map(|bidder| (bidder.party, bidder.slots)));
-        require(
-            self.program.max_auction_bids.is_none_or(|most| largest_auction <= most),
-            "with these parties' slots, one auction could exceed the deployment's budget",
-        )
-    }
-
-    /// The most bids that one input could have in one auction, if these parties were admitted with these slots.
-    pub fn largest_auction(&self, newcomers: impl Iterator<Item = (Party, u16)>) -> u64 {
-        let may_bid =
-            |admission: &Admission| admission.until_round.is_none_or(|end| end > self.first_open.round);
-        let admitted = self.admissions.iter().filter(|(_, admission)| may_bid(admission));
-        let parties: Vec<_> =
-            admitted.map(|(party, admission)| (*party, admission.slots)).chain(newcomers).collect();
-        self.program.form.largest_auction(&parties)
-    }
-
-    /// How many parties have ever been admitted.
-    pub fn parties(&self) -> usize {
-        self.admissions.len()
-    }
-
-    pub(super) fn admit(&mut self, bidders: &[Bidder]) {
-        for Bidder { party, key, quota_bytes, slots } in bidders.iter().cloned() {
-            Arc::make_mut(&mut self.parties).insert(key.to_bytes(), party);
-            Arc::make_mut(&mut self.admissions).insert(
-                party,
-                Admission { key, quota_bytes, slots, since: self.first_open, until_round: None },
-            );
-        }
     }
 
     pub(super) fn revoke(&mut self, party: Party) {

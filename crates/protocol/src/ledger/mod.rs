@@ -5,11 +5,13 @@
 //! one, and all agree.
 
 mod deployment;
+mod quotas;
 mod succession;
 #[cfg(test)]
 mod tests;
 
-pub use deployment::{Admission, BACKLOG_ROUNDS, Deployment, OPEN_ROUNDS, REMEMBERED_ROUNDS, Stand};
+pub use deployment::{BACKLOG_ROUNDS, Deployment, OPEN_ROUNDS, REMEMBERED_ROUNDS, Stand};
+pub use quotas::{Admission, Load};
 pub use succession::{Process, Succession};
 
 use crate::{
@@ -239,6 +241,9 @@ impl Ledger {
                 require(program.shards > 0 && program.form.stages > 0, "one of the program's sizes is zero")
             }
             Change::Admit { deployment, bidders } => self.known(*deployment)?.allows_admitting(bidders),
+            Change::Limit { deployment, capacity, quotas } => {
+                self.known(*deployment)?.allows_limits(*capacity, quotas)
+            }
             Change::Revoke { deployment, party } => {
                 require(self.known(*deployment)?.admission(*party).is_some(), "the party is not admitted")
             }
@@ -310,6 +315,9 @@ fn enact_change(deployments: &mut Vec<Deployment>, change: &Change, epoch: Epoch
             deployments.push(Deployment::new(id, (**program).clone(), *schedule, epoch));
         }
         Change::Admit { deployment, bidders } => deployments[*deployment as usize].admit(bidders),
+        Change::Limit { deployment, capacity, quotas } => {
+            deployments[*deployment as usize].set_limits(*capacity, quotas);
+        }
         Change::Revoke { deployment, party } => deployments[*deployment as usize].revoke(*party),
         Change::List { deployment, round, parameters, .. } => {
             deployments[*deployment as usize].list(*round, parameters);

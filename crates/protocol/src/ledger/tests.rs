@@ -210,14 +210,17 @@ fn later_windows_close_their_least_time_apart_until_the_schedule_has_caught_up()
 
 #[test]
 fn no_party_is_admitted_whose_slots_could_take_an_auction_beyond_the_budget() {
-    use crate::{fixtures, motion::Bidder, sheet::Refusal};
+    use crate::{fixtures, limits::Quota, motion::Bidder, sheet::Refusal};
 
     // Four parties have 256 slots each, and the budget pays for one more of those.
     let mut ledger = fixtures::ledger(1);
     let mut admit = |number, slots| {
         let party = fixtures::party(number);
-        let bidder =
-            Bidder { party, key: fixtures::bidder_key(party).public().clone(), quota_bytes: 0, slots };
+        let bidder = Bidder {
+            party,
+            key: fixtures::bidder_key(party).public().clone(),
+            quota: Quota { bids: 1, sheets: 1, slots },
+        };
         ledger
             .apply(&fixtures::motion(&ledger, Change::Admit { deployment: 0, bidders: vec![bidder] }))
             .is_ok()

@@ -26,9 +26,6 @@ use futures::{FutureExt, future::BoxFuture};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::sync::mpsc;
 
-/// Sheets may not take this much of a worker's memory, or half if that is less. Clearing them needs it.
-const CLEARING_BYTES: u64 = 1 << 30;
-
 /// How much mail is read before its effects are carried out.
 const MAIL_AT_ONCE: usize = 64;
 
@@ -148,9 +145,7 @@ impl Clerk {
         let (journal, known) = (super::archive::intake_journal(seat.shard), view.clone());
         let intake = host.compute(move || Intake::open(seat, start, &records, &known.ledger)).await;
         let mut intake = intake.map_err(|error| DiskError { journal, reason: error.to_string() })?;
-        let memory_bytes = live.post.worker.config.memory_bytes;
         intake.set_time(host.now(), &view.ledger);
-        intake.limit_memory(memory_bytes - CLEARING_BYTES.min(memory_bytes / 2));
         Ok(Self {
             live,
             intake,

@@ -6,6 +6,7 @@ use bulkhead_primitives::{Digest, Party, SecretKey, Window, codec};
 use bulkhead_protocol::{
     bidder::{Reply, Request},
     fixtures::bidder_key,
+    limits::Quota,
     motion::{Bidder, Change},
     receipt::Basis,
     sheet::{Bid, Header, Refusal, Sheet},
@@ -38,13 +39,16 @@ impl<'a> Caller<'a> {
     /// Admits a carrier, whose quota is three sheets, and connects it to every operator.
     async fn admitted(site: &'a Site) -> Vec<Self> {
         site.at(0, -3500).await;
-        Self::admit(site, &[CARRIER], 3 * bulkhead_protocol::sheet::memory_bytes(1, 0)).await;
+        Self::admit(site, &[CARRIER], 3).await;
         futures::future::join_all((0..7).map(|operator| Self::of(site, operator, CARRIER))).await
     }
 
-    pub async fn admit(site: &Site, parties: &[Party], quota_bytes: u64) {
-        let bidder =
-            |&party| Bidder { party, key: bidder_key(party).public().clone(), quota_bytes, slots: 256 };
+    pub async fn admit(site: &Site, parties: &[Party], sheets: u64) {
+        let bidder = |&party| Bidder {
+            party,
+            key: bidder_key(party).public().clone(),
+            quota: Quota { sheets, ..Quota::UNLIMITED },
+        };
         let bidders = parties.iter().map(bidder).collect();
         site.admin.change(Change::Admit { deployment: 0, bidders }).await.unwrap();
         site.world.sleep(Duration::from_millis(100)).await;
@@ -126,7 +130,7 @@ fn each_bad_sheet_gets_its_reason_from_whichever_sibling_serves_it() {
             for version in 1..=3 {
                 assert!(caller.submit(caller.sheet(auction, version)).await.is_ok());
             }
-            assert_eq!(caller.submit(caller.sheet(auction, 4)).await, Err(Refusal::OverQuota));
+            assert_eq!(caller.submit(caller.sheet(auction, 4)).await, Err(Refusal::OverSheetQuota(3)));
         }
     });
 }

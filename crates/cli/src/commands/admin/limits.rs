@@ -1,0 +1,252 @@
+//! `admin admit` and `admin limit`: who may bid, and how much.
+
+use super::{Office, party};
+use crate::{access, deployment::Compilation};
+use anyhow::{Context, Result, bail, ensure};
+use bulkhead_deployment::sizing;
+use bulkhead_language::interface::Interface;
+use bulkhead_primitives::{Party, PublicKey};
+use bulkhead_protocol::{
+    admin::Request,
+    ledger::Deployment,
+    limits::{Capacity, Quota},
+    motion::{Bidder, Change},
+    operator::Policy,
+};
+use std::{collections::BTreeMap, time::Duration};
+
+/// What is left out stays as it is, or at the default.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, clap::Args)]
+pub struct QuotaOptions {
+    /// How many bids each may send to one shard of one window, with amendments and withdrawals
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
+    bids: Option<u64>,
+    /// In how many sheets
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
+    sheets: Option<u64>,
+    /// How many slots each may use in one auction
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=256))]
+    slots: Option<u16>,
+}
+
+impl QuotaOptions {
+    fn or(self, other: Quota) -> Quota {
+        Quota {
+            bids: self.bids.unwrap_or(other.bids),
+            sheets: self.sheets.unwrap_or(other.sheets),
+            slots: self.slots.unwrap_or(other.slots),
+        }
+    }
+}
+
+/// The motions that admit some parties.
+struct Plan {
+    /// Earlier members' new quotas, if the newcomers need the room.
+    lowered: Vec<(Party, Quota)>,
+    newcomers: Vec<(Party, Quota)>,
+}
+
+impl Office {
+    /// What `deploy` takes for `--memory`. Separate administrators cannot see each other's workers, and must arrive
+    /// at one motion, so they assume the default.
+    pub(super) async fn memory_for_a_shard(&self, compilation: &Compilation) -> u64 {
+        let cluster = self.admin.cluster();
+        let shards = compilation.shards_for(access::most_workers(cluster));
+        let mut worker_bytes = Policy::default().memory_bytes();
+        if self.is_alone {
+            let quorum = self.admin.committee().quorum();
+            let statuses = self.admin.survey(&Request::Status, quorum, Duration::MAX).await;
+            let least = statuses.values().map(|status| status.worker_memory_bytes).min();
+            worker_bytes = least.unwrap_or(worker_bytes);
+        }
+        let fewest_workers = cluster.operators.iter().map(|operator| operator.gateways.len()).min();
+        sizing::memory_for_a_shard(worker_bytes, fewest_workers.unwrap_or(1), shards)
+    }
+
+    pub(super) async fn admit(
+        &self,
+        name: &str,
+        bidders: &[String],
+        options: QuotaOptions,
+    ) -> Result<String> {
+        let (deployment, interface) = self.find(name).await?;
+        let keys = bidders.iter().map(|text| read_bidder(&interface, text)).collect::<Result<Vec<_>>>()?;
+        let parties: Vec<_> = keys.iter().map(|(party, _)| *party).collect();
+        let Plan { lowered, newcomers } = plan(&deployment, &parties, options)?;
+
+        let mut lines = Vec::new();
+        if !lowered.is_empty() {
+            lines.push("to make room, these have less from the first round that is not yet open:".into());
+            lines.extend(describe(&interface, &lowered));
+            self.enact(Change::Limit { deployment: deployment.id, capacity: None, quotas: lowered }).await?;
+        }
+        let mut bidders = Vec::new();
+        for ((party, key), (_, quota)) in keys.into_iter().zip(&newcomers) {
+            bidders.push(Bidder { party, key, quota: *quota });
+        }
+        self.enact(Change::Admit { deployment: deployment.id, bidders }).await?;
+
+        let (deployment, _) = self.find(name).await?;
+        let first_round = deployment.admission(parties[0]).map_or(0, |admission| admission.first_quota().0);
+        if first_round > deployment.first_open().round {
+            lines.push(format!(
+                "admitted {} from round {first_round}; the rounds before it are full",
+                parties.len()
+            ));
+        } else {
+            lines.push(format!("admitted {}", parties.len()));
+        }
+        lines.extend(describe(&interface, &newcomers));
+        Ok(lines.join("\n"))
+    }
+
+    pub(super) async fn limit(
+        &self,
+        name: &str,
+        names: &[String],
+        options: QuotaOptions,
+        memory_bytes: Option<u64>,
+    ) -> Result<String> {
+        let (deployment, interface) = self.find(name).await?;
+        let changes_quotas = options != QuotaOptions::default();
+        ensure!(
+            changes_quotas != names.is_empty(),
+            "name parties or roles, and give --bids, --sheets or --slots"
+        );
+        if !changes_quotas && memory_bytes.is_none() {
+            return Ok(show(&deployment, &interface));
+        }
+        let mut quotas = Vec::new();
+        for (party, quota) in chosen(&deployment, &interface, names)? {
+            quotas.push((party, options.or(quota)));
+        }
+        let program = &deployment.program;
+        let capacity = memory_bytes.map(|bytes| sizing::capacity(&program.form, bytes, 0));
+        if let Some(capacity) = capacity {
+            let least_mib = program.capacity.memory_bytes >> 20;
+            ensure!(
+                capacity.memory_bytes >= program.capacity.memory_bytes,
+                "the auction budget and the batches were set for {least_mib} MiB; less takes a new deployment"
+            );
+        }
+        check_fit(&deployment, capacity.unwrap_or(deployment.capacity()), &quotas)?;
+        self.enact(Change::Limit { deployment: deployment.id, capacity, quotas: quotas.clone() }).await?;
+
+        let (deployment, _) = self.find(name).await?;
+        let now = deployment.quotas(deployment.first_future_round());
+        ensure!(
+            quotas.iter().all(|(party, quota)| now.get(party) == Some(quota))
+                && capacity.is_none_or(|capacity| capacity == deployment.capacity()),
+            "this very change was made before, and undone since; to make it again, give --again another number"
+        );
+        Ok(show(&deployment, &interface))
+    }
+}
+
+fn plan(deployment: &Deployment, parties: &[Party], options: QuotaOptions) -> Result<Plan> {
+    // An administrator who comes after the others have admitted these parties must arrive at their motion.
+    let as_admitted =
+        |party: &Party| Some((*party, options.or(deployment.admission(*party)?.first_quota().1)));
+    if let Some(newcomers) = parties.iter().map(as_admitted).collect() {
+        return Ok(Plan { lowered: Vec::new(), newcomers });
+    }
+
+    let capacity = deployment.capacity();
+    let round = deployment.first_future_round();
+    let members = deployment.quotas(round);
+    let old_defaults = sizing::default_quotas(&deployment.program, capacity, members.keys().copied());
+    let defaults =
+        sizing::default_quotas(&deployment.program, capacity, members.keys().chain(parties).copied());
+    let newcomers: Vec<_> = parties.iter().map(|party| (*party, options.or(defaults[&party.role]))).collect();
+
+    // A quota that the administrators chose is theirs to change. A default follows the size of its role.
+    let mut lowered = Vec::new();
+    for (party, quota) in members {
+        let default = defaults[&party.role];
+        if quota == old_defaults[&party.role] && quota != default {
+            lowered.push((party, default));
+        }
+    }
+    check_fit(deployment, capacity, &[lowered.as_slice(), &newcomers].concat())?;
+    Ok(Plan { lowered, newcomers })
+}
+
+/// The ledger's own check, with the numbers and the remedies.
+fn check_fit(deployment: &Deployment, capacity: Capacity, changes: &[(Party, Quota)]) -> Result<()> {
+    let round = deployment.first_future_round();
+    let Err(reason) = deployment.fits(capacity, round, changes) else { return Ok(()) };
+    let load = deployment.load(round, changes);
+    bail!(
+        "{reason}: {} bids of {}, {} sheets of {}, and {} bids in one auction of {}.\n\
+         Give less with --bids, --sheets or --slots, or make room with `admin limit`.",
+        load.bids,
+        capacity.bids,
+        load.sheets,
+        capacity.sheets,
+        load.largest_auction,
+        deployment.program.max_auction_bids.unwrap_or(u64::MAX)
+    )
+}
+
+/// The parties that these names stand for, with their latest quotas.
+fn chosen(
+    deployment: &Deployment,
+    interface: &Interface,
+    names: &[String],
+) -> Result<BTreeMap<Party, Quota>> {
+    let members = deployment.quotas(deployment.first_future_round());
+    let mut chosen = BTreeMap::new();
+    for name in names {
+        if let Some(role) = interface.role_named(name) {
+            chosen.extend(members.iter().filter(|(party, _)| party.role == role));
+        } else {
+            let party = party(interface, name)?;
+            let quota =
+                members.get(&party).with_context(|| format!("{name} is not admitted, or is revoked"))?;
+            chosen.insert(party, *quota);
+        }
+    }
+    Ok(chosen)
+}
+
+fn show(deployment: &Deployment, interface: &Interface) -> String {
+    let round = deployment.first_future_round();
+    let capacity = deployment.capacity();
+    let load = deployment.load(round, &[]);
+    let mut lines = vec![format!(
+        "from round {round}, each shard has quotas for {} of {} bids and {} of {} sheets, in {} MiB",
+        load.bids,
+        capacity.bids,
+        load.sheets,
+        capacity.sheets,
+        capacity.memory_bytes >> 20
+    )];
+    lines.extend(describe(interface, &Vec::from_iter(deployment.quotas(round))));
+    lines.join("\n")
+}
+
+/// One line for each quota that some members of a role have.
+fn describe(interface: &Interface, quotas: &[(Party, Quota)]) -> Vec<String> {
+    let mut groups = BTreeMap::<_, Vec<Party>>::new();
+    for (party, quota) in quotas {
+        groups.entry((party.role, quota.bids, quota.sheets, quota.slots)).or_default().push(*party);
+    }
+    let mut lines = Vec::new();
+    for ((_, bids, sheets, slots), parties) in groups {
+        let mut who = interface.party_name(parties[0]);
+        if parties.len() > 1 {
+            who += &format!(" and {} more", parties.len() - 1);
+        }
+        lines.push(format!("  {who}: {bids} bids, {sheets} sheets, {slots} slots"));
+    }
+    lines
+}
+
+fn read_bidder(interface: &Interface, text: &str) -> Result<(Party, PublicKey)> {
+    let (name, key) = text.split_once('=').with_context(|| format!("`{text}` is not PARTY=KEY"))?;
+    let key = key.parse::<PublicKey>().with_context(|| format!("the key of {name}"))?;
+    Ok((party(interface, name)?, key))
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,133 @@
+//! The limits that a deployment and its parties get when the administrators state none.
+//!
+//! Motions carry these as plain numbers, so changing a default here changes nothing that is deployed.
+
+use bulkhead_primitives::Party;
+use bulkhead_protocol::{
+    form::{Form, Giver, InputForm},
+    limits::{Capacity, Quota},
+    motion::Program,
+};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// A sheet's entries in the index and the books stay in memory, for each of the seven operators that its party may
+/// have sent other sheets, and in both open rounds. This is four times that, so that they take a quarter at most.
+const MEMORY_A_SHEET_BYTES: u64 = 8 << 10;
+/// A bid itself goes to disk when memory is short. What stays is its part of the results, taken to be like its fields.
+const MEMORY_A_BID_BYTES: u64 = 16;
+const MEMORY_A_FIELD_BYTE: u64 = 8;
+
+/// No default is larger, however few parties share the capacity: a quota that nobody needs only helps a cheater.
+const BIDS_MAX: u64 = 400_000;
+/// The same for a role that has one slot in an auction.
+const SINGLE_SLOT_BIDS_MAX: u64 = 10_000;
+const SHEETS_MAX: u64 = 20_000;
+
+/// A role's share is cut for at least so many members, so that the first to come leave room for the next.
+const MEMBERS_MIN: u64 = 64;
+/// The same for a role whose members bid only in auctions that name them, as many as there may be auctions.
+const NAMED_MEMBERS_MIN: u64 = 1024;
+
+/// What each shard has at an operator with so many workers, of so much memory each.
+pub fn memory_for_a_shard(worker_bytes: u64, workers: usize, shards: u16) -> u64 {
+    worker_bytes / usize::from(shards).div_ceil(workers.max(1)).max(1) as u64
+}
+
+pub fn default_auction_budget(memory_bytes: u64) -> u64 {
+    (memory_bytes / 8).min(crate::AUCTION_BUDGET_BYTES)
+}
+
+/// What so much memory for one shard pays for. An auction may take a quarter of it, so a larger budget needs more.
+pub fn capacity(form: &Form, memory_bytes: u64, auction_budget_bytes: u64) -> Capacity {
+    let field_bytes = form.inputs.iter().map(|input| input.clear_bytes + input.sealed_bytes).max();
+    let bid_bytes = MEMORY_A_BID_BYTES + MEMORY_A_FIELD_BYTE * field_bytes.unwrap_or(0) as u64;
+    // All stages of a round are open together.
+    let stages_with_bids: BTreeSet<_> = form.inputs.iter().map(|input| input.stage).collect();
+    let window_bytes = memory_bytes / stages_with_bids.len().max(1) as u64;
+    Capacity {
+        bids: window_bytes / bid_bytes,
+        sheets: window_bytes / MEMORY_A_SHEET_BYTES,
+        memory_bytes: memory_bytes.max(auction_budget_bytes.saturating_mul(4)),
+    }
+}
+
+/// By role, the quota of each member if these are all the parties.
+///
+/// The roles that give inputs have equal shares of the capacity, and a role's members equal parts of its share.
+pub fn default_quotas(
+    program: &Program,
+    capacity: Capacity,
+    parties: impl IntoIterator<Item = Party>,
+) -> BTreeMap<u8, Quota> {
+    let mut members = BTreeMap::<u8, u64>::new();
+    for party in parties {
+        *members.entry(party.role).or_default() += 1;
+    }
+    members.into_iter().map(|(role, count)| (role, default_quota(program, capacity, role, count))).collect()
+}
+
+fn default_quota(program: &Program, capacity: Capacity, role: u8, members: u64) -> Quota {
+    let mut bids_max = 0;
+    let mut members_min = 1;
+    let mut is_open_to_all = false;
+    for (input, giver) in sources(&program.form, role) {
+        bids_max = bids_max.max(if input.slots > 1 { BIDS_MAX } else { SINGLE_SLOT_BIDS_MAX });
+        match giver {
+            Giver::Role(_) => is_open_to_all = true,
+            Giver::Parameter(_) => members_min = NAMED_MEMBERS_MIN,
+            Giver::Only(_) => {}
+        }
+    }
+    let planned = round_up(members).max(if is_open_to_all { MEMBERS_MIN } else { members_min });
+
+    let mut slots = u64::from(Quota::UNLIMITED.slots);
+    for (input, giver) in sources(&program.form, role) {
+        let givers_in_an_auction = if matches!(giver, Giver::Role(_)) { planned } else { 1 };
+        let share = program.max_auction_bids.unwrap_or(u64::MAX) / input.givers.len() as u64;
+        if share / givers_in_an_auction < u64::from(input.slots) {
+            slots = slots.min(share / givers_in_an_auction);
+        }
+    }
+    let parts = planned * giving_roles(&program.form);
+    Quota {
+        bids: (capacity.bids / parts).max(1).min(bids_max),
+        sheets: (capacity.sheets / parts).clamp(1, SHEETS_MAX).min(bids_max),
+        slots: slots.max(1) as u16,
+    }
+}
+
+/// The inputs that a member of this role could give, and as what.
+fn sources(form: &Form, role: u8) -> Vec<(&InputForm, Giver)> {
+    let mut sources = Vec::new();
+    for input in &form.inputs {
+        for giver in &input.givers {
+            let is_of_role = match *giver {
+                Giver::Role(giving) => giving == role,
+                Giver::Only(party) => party.role == role,
+                // The form does not say which role a parameter has.
+                Giver::Parameter(_) => true,
+            };
+            if is_of_role {
+                sources.push((input, *giver));
+            }
+        }
+    }
+    sources
+}
+
+/// At most. Each parameter that gives an input is taken to have a role of its own.
+fn giving_roles(form: &Form) -> u64 {
+    let mut givers = Vec::new();
+    for giver in form.inputs.iter().flat_map(|input| &input.givers) {
+        if !givers.contains(giver) {
+            givers.push(*giver);
+        }
+    }
+    givers.len().max(1) as u64
+}
+
+/// To three significant bits. So a role that grows is cut anew four times as it doubles, and wastes a fifth at most.
+fn round_up(members: u64) -> u64 {
+    let step = 1 << members.max(1).ilog2().saturating_sub(2);
+    members.max(1).next_multiple_of(step)
+}

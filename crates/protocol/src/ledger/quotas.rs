@@ -1,0 +1,156 @@
+//! Who is admitted to a deployment, and with which quota in which round.
+//!
+//! A round's quotas never change once it is open. Otherwise a book that an honest operator had filled under the old
+//! ones could be too long for its peers to hold. So a new quota starts with the first round that is not open.
+
+#[cfg(test)]
+mod tests;
+
+use super::{Deployment, Rejection, require};
+use crate::{
+    limits::{Capacity, Quota},
+    motion::Bidder,
+};
+use bulkhead_primitives::{Party, PublicKey, Window};
+use serde::{Deserialize, Serialize};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Admission {
+    pub key: PublicKey,
+    /// The quota of the rounds from each of these on, in order. There is at least one.
+    quotas: Vec<(u64, Quota)>,
+    /// The earliest window that was not yet agreed when the party was admitted.
+    pub since: Window,
+    /// Set once the party is revoked: the first round in which its sheets are invalid.
+    pub until_round: Option<u64>,
+}
+
+impl Admission {
+    /// `None` in a round in which the party may not bid. Final for any round that is not in the future.
+    pub fn quota(&self, round: u64) -> Option<Quota> {
+        if self.until_round.is_some_and(|until| round >= until) {
+            return None;
+        }
+        self.quotas.iter().rfind(|(from, _)| *from <= round).map(|(_, quota)| *quota)
+    }
+
+    /// The first round that had room for the party, and the quota that it was admitted with.
+    pub fn first_quota(&self) -> (u64, Quota) {
+        self.quotas[0]
+    }
+}
+
+/// What the quotas of one round add up to.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Load {
+    pub bids: u64,
+    pub sheets: u64,
+    /// The most bids that one input could have in one auction.
+    pub largest_auction: u64,
+}
+
+impl Deployment {
+    pub fn capacity(&self) -> Capacity {
+        self.capacity
+    }
+
+    /// The quota of every party that may bid in a round.
+    pub fn quotas(&self, round: u64) -> BTreeMap<Party, Quota> {
+        let mut quotas = BTreeMap::new();
+        for (party, admission) in self.admissions.iter() {
+            if let Some(quota) = admission.quota(round) {
+                quotas.insert(*party, quota);
+            }
+        }
+        quotas
+    }
+
+    /// The largest round that the quotas allow, with `changes` added to them or in their place.
+    pub fn load(&self, round: u64, changes: &[(Party, Quota)]) -> Load {
+        let mut quotas = self.quotas(round);
+        quotas.extend(changes.iter().copied());
+        let slots: Vec<_> = quotas.iter().map(|(party, quota)| (*party, quota.slots)).collect();
+        Load {
+            bids: quotas.values().map(|quota| quota.bids).fold(0, u64::saturating_add),
+            sheets: quotas.values().map(|quota| quota.sheets).fold(0, u64::saturating_add),
+            largest_auction: self.program.form.largest_auction(&slots),
+        }
+    }
+
+    /// Whether a round's quotas would fit a capacity, with `changes` added to them or in their place.
+    pub fn fits(&self, capacity: Capacity, round: u64, changes: &[(Party, Quota)]) -> Result<(), Rejection> {
+        let load = self.load(round, changes);
+        require(load.bids <= capacity.bids, "the quotas of bids would add up to more than the capacity")?;
+        require(
+            load.sheets <= capacity.sheets,
+            "the quotas of sheets would add up to more than the capacity",
+        )?;
+        require(
+            self.program.max_auction_bids.is_none_or(|most| load.largest_auction <= most),
+            "with these parties' slots, one auction could exceed the deployment's budget",
+        )
+    }
+
+    pub(super) fn allows_admitting(&self, bidders: &[Bidder]) -> Result<(), Rejection> {
+        let mut parties = BTreeSet::new();
+        let mut keys = BTreeSet::new();
+        for Bidder { party, key, .. } in bidders {
+            require(party.number <= Party::MAX_NUMBER, "a party's number is too large")?;
+            require(
+                self.admission(*party).is_none() && parties.insert(party),
+                "a party is admitted already",
+            )?;
+            require(
+                self.party_with_key(key).is_none() && keys.insert(key),
+                "a key belongs to another party",
+            )?;
+        }
+        self.fits(self.capacity, self.first_future_round(), &quotas_of(bidders))
+    }
+
+    pub(super) fn admit(&mut self, bidders: &[Bidder]) {
+        // The open rounds may have been promised to others in full, whose quotas are lowered only after them.
+        let newcomers = quotas_of(bidders);
+        let mut open_rounds = self.first_open().round..self.first_future_round();
+        let last_full = open_rounds.rfind(|round| self.fits(self.capacity, *round, &newcomers).is_err());
+        let first_round = last_full.map_or(0, |round| round + 1);
+        let since = self.first_open();
+        for Bidder { party, key, quota } in bidders.iter().cloned() {
+            Arc::make_mut(&mut self.parties).insert(key.to_bytes(), party);
+            let admission = Admission { key, quotas: vec![(first_round, quota)], since, until_round: None };
+            Arc::make_mut(&mut self.admissions).insert(party, admission);
+        }
+    }
+
+    pub(super) fn allows_limits(
+        &self,
+        capacity: Option<Capacity>,
+        quotas: &[(Party, Quota)],
+    ) -> Result<(), Rejection> {
+        require(self.last_round().is_none(), "the deployment is retired, and its last rounds are open")?;
+        for (party, _) in quotas {
+            let admission = self.admission(*party).ok_or(Rejection::Invalid("a party is not admitted"))?;
+            require(admission.until_round.is_none(), "a party's admission has been revoked")?;
+        }
+        self.fits(capacity.unwrap_or(self.capacity), self.first_future_round(), quotas)
+    }
+
+    pub(super) fn set_limits(&mut self, capacity: Option<Capacity>, quotas: &[(Party, Quota)]) {
+        self.capacity = capacity.unwrap_or(self.capacity);
+        let round = self.first_future_round();
+        for (party, quota) in quotas {
+            if let Some(admission) = Arc::make_mut(&mut self.admissions).get_mut(party) {
+                admission.quotas.retain(|(from, _)| *from < round);
+                admission.quotas.push((round, *quota));
+            }
+        }
+    }
+}
+
+fn quotas_of(bidders: &[Bidder]) -> Vec<(Party, Quota)> {
+    bidders.iter().map(|bidder| (bidder.party, bidder.quota)).collect()
+}
