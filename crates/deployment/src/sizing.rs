@@ -15,7 +15,8 @@ use std::collections::{BTreeMap, BTreeSet};
 const MEMORY_A_SHEET_BYTES: u64 = 8 << 10;
 /// A bid itself goes to disk when memory is short. What stays is its part of the results, taken to be like its fields.
 const MEMORY_A_BID_BYTES: u64 = 16;
-const MEMORY_A_FIELD_BYTE: u64 = 8;
+const MEMORY_A_SEALED_BYTE: u64 = 8;
+const MEMORY_A_CLEAR_BYTE: u64 = 2;
 
 /// No default is larger, however few parties share the capacity: a quota that nobody needs only helps a cheater.
 const BIDS_MAX: u64 = 400_000;
@@ -39,8 +40,10 @@ pub fn default_auction_budget(memory_bytes: u64) -> u64 {
 
 /// What so much memory for one shard pays for. An auction may take a quarter of it, so a larger budget needs more.
 pub fn capacity(form: &Form, memory_bytes: u64, auction_budget_bytes: u64) -> Capacity {
-    let field_bytes = form.inputs.iter().map(|input| input.clear_bytes + input.sealed_bytes).max();
-    let bid_bytes = MEMORY_A_BID_BYTES + MEMORY_A_FIELD_BYTE * field_bytes.unwrap_or(0) as u64;
+    let field_bytes = |input: &InputForm| {
+        MEMORY_A_SEALED_BYTE * input.sealed_bytes as u64 + MEMORY_A_CLEAR_BYTE * input.clear_bytes as u64
+    };
+    let bid_bytes = MEMORY_A_BID_BYTES + form.inputs.iter().map(field_bytes).max().unwrap_or(0);
     // All stages of a round are open together.
     let stages_with_bids: BTreeSet<_> = form.inputs.iter().map(|input| input.stage).collect();
     let window_bytes = memory_bytes / stages_with_bids.len().max(1) as u64;
