@@ -5,11 +5,12 @@
 
 #![expect(clippy::unwrap_used, reason = "a test fails by panicking")]
 
+use bulkhead_harness::local::Node;
 use bulkhead_intake::{Message as Intake, Testimony};
 use bulkhead_lab::{
     cheaters::Cheat,
     intercept::{Insider, Line, Meddler, Message, Peer},
-    simulate::{Cluster, Member, Scenario, Staged, stage},
+    simulate::{Cluster, Fault, Member, Scenario, Staged, stage},
 };
 use bulkhead_primitives::{OperatorId, Time, codec};
 use bulkhead_protocol::{
@@ -20,7 +21,7 @@ use bulkhead_protocol::{
 use bulkhead_simulator::Machine;
 use bulkhead_worker::wire::Note;
 use bulkhead_workload::Arbitrary;
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
 
 const LANE: &str = include_str!("../../../examples/lane.bh");
 const PERIOD: Duration = Duration::from_secs(20);
@@ -296,4 +297,110 @@ fn one_power_cut_does_not_use_up_the_moves_of_a_shard_that_comes_back_last() {
         }
     };
     assert_every_bid_got_in(&stage(0, scenario, script).unwrap());
+}
+
+/// Shard 0 has no outage, and closes on time. The simulator checks that nobody is told otherwise.
+#[test]
+fn an_outage_of_one_shard_moves_the_close_of_that_shard_alone() {
+    let workload = Arbitrary { rounds: 2, auctions: 4, members: 2, ..Arbitrary::default() };
+    let mut scenario = Scenario::calm().deploying(LANE, |interface| workload.generate(interface)).unwrap();
+    scenario.workers = 2;
+    scenario.policy.worker_lost_ms = 60_000;
+    let exchange = Arc::get_mut(&mut scenario.exchanges[0]).unwrap();
+    exchange.period = PERIOD;
+    exchange.program.shards = 2;
+    let script = async |cluster: &Cluster| {
+        let clock = Clock::of(cluster).await;
+        let worker = |operator| Member::Node(Node { operator: OperatorId(operator), worker: Some(1) });
+        let workers = [0, 1, 2].map(|operator| cluster.machine(&worker(operator)));
+        clock.at(-4.0).await;
+        workers.iter().for_each(Machine::pause);
+        // By now the other shard has sealed the next round too.
+        clock.at(23.0).await;
+        workers.iter().for_each(Machine::resume);
+    };
+    let staged = stage(0, scenario, script).unwrap();
+    let shards: BTreeSet<u16> = moves(&staged).iter().map(|moved| moved.shard.index).collect();
+    assert_eq!(shards.len(), 1);
+    assert!(staged.took("told-of-moved-close") > 0);
+}
+
+/// Operators 5 and 6 say that they saw no outage, and that their clocks show this, if anything.
+struct Deny(Option<Time>);
+
+impl Meddler for Deny {
+    fn outgoing(&mut self, insider: &mut Insider, _: &Line, mut message: Message) -> Vec<Message> {
+        if let Message::Note(Note::Intake(_, Intake::Heartbeat(heartbeat))) = &mut message
+            && insider.me.0 >= 5
+        {
+            heartbeat.testimony = Testimony::NoOutage;
+            //CLOCK
+        }
+        vec![message]
+    }
+}
+
+#[test]
+fn two_cheaters_cannot_deny_a_power_cut_after_which_two_honest_operators_boot_late() {
+    for (lag_s, false_clock) in [(10.0, None), (20.0, None), (60.0, None), (20.0, Some(Time::default()))] {
+        let mut scenario = scenario(1);
+        scenario.cheats = [5, 6].map(|operator| (OperatorId(operator), Vec::new())).into();
+        scenario.meddlers.push(Box::new(move || Box::new(Deny(false_clock))));
+        let script = async |cluster: &Cluster| {
+            let clock = Clock::of(cluster).await;
+            futures::join!(
+                power_off(&clock, 0..3, -12.0..-2.0),
+                power_off(&clock, 3..5, -12.0..lag_s - 2.0),
+                power_off(&clock, 5..7, -12.0..-2.0),
+            );
+        };
+        assert_every_bid_got_in(&stage(0, scenario, script).unwrap());
+    }
+}
+
+/// The operators are back for just long enough to move the close, and bidders reach them only after the last outage.
+#[test]
+fn a_fifth_outage_moves_the_close_like_the_first() {
+    let script = async |cluster: &Cluster| {
+        let clock = Clock::of(cluster).await;
+        clock.at(-12.0).await;
+        let bidders: Vec<_> = cluster.bidders.lock().iter().cloned().map(Member::Bidder).collect();
+        let bidders: Vec<_> = bidders.iter().map(|bidder| cluster.machine(bidder)).collect();
+        bidders.iter().for_each(Machine::pause);
+        for outage in 0..5 {
+            let start = f64::from(outage) * 16.0 - 12.0;
+            pause(&clock, 0..3, start..start + 13.0).await;
+        }
+        clock.at(66.0).await;
+        bidders.iter().for_each(Machine::resume);
+    };
+    assert_every_bid_got_in(&stage(0, scenario(1), script).unwrap());
+}
+
+/// After a power cut, operator 2's clock is a day fast for 10 s. Operators 5 and 6 are up at once, or much later.
+#[test]
+fn one_wrong_clock_and_two_cheaters_do_not_choose_the_new_close() {
+    for lag_s in [0.0, 20.0] {
+        let script = async |cluster: &Cluster| {
+            let clock = Clock::of(cluster).await;
+            let set_wrong = async {
+                let machines = machines(cluster, 2..3);
+                clock.at(-3.0).await;
+                machines.iter().for_each(|machine| machine.set_skew_millis(24 * 3_600_000));
+                clock.at(8.0).await;
+                machines.iter().for_each(|machine| machine.set_skew_millis(0));
+            };
+            futures::join!(
+                power_off(&clock, 2..5, -7.0..-2.0),
+                power_off(&clock, 5..7, -7.0..lag_s - 2.0),
+                set_wrong
+            );
+            let status = &cluster.admin.statuses(Duration::from_secs(1)).await[&OperatorId(3)];
+            assert!(status.deployments[0].close_moved_ms < 60_000, "{:?}", status.deployments[0]);
+        };
+        let mut scenario = scenario(1);
+        scenario.cheats = [0, 1].map(|operator| (OperatorId(operator), vec![Cheat::FalseOutage])).into();
+        scenario.faults.push(Fault::Skew);
+        assert_ne!(moves(&stage(0, scenario, script).unwrap()), []);
+    }
 }

@@ -12,6 +12,7 @@ use anyhow::{Result, ensure};
 use bulkhead_intake::{Message as Intake, Testimony};
 use bulkhead_primitives::{OperatorId, Shard, Time, Window};
 use bulkhead_protocol::{
+    bidder::{Calendar, Reply},
     close::MoveClose,
     feed::Feed,
     incarnation::Scope,
@@ -45,6 +46,10 @@ struct Seen {
     opened: BTreeMap<Window, Time>,
     /// The closes to which each shard has moved its window.
     moves: BTreeMap<Shard, BTreeSet<Time>>,
+    /// The latest close that an honest gateway has told a bidder.
+    told: BTreeMap<Shard, Time>,
+    /// When an honest operator first saw a seal in the log. From then on no bid is sure to count.
+    first_sealed: BTreeMap<Shard, Time>,
 }
 
 /// The checker's ear on one process.
@@ -91,6 +96,46 @@ impl CloseChecker {
         Ok(())
     }
 
+    fn note_calendar(&self, calendar: &Calendar, ledger: &Ledger) -> Result<()> {
+        let Some(deployment) = ledger.deployment(calendar.open.deployment) else { return Ok(()) };
+        let stages = deployment.program.form.stages;
+        for window in [calendar.open, calendar.open.next(stages)] {
+            for index in 0..deployment.program.shards {
+                let shard = window.shard(index);
+                let close = calendar.close_of(window, stages);
+                if close != Time::NEVER {
+                    self.seen
+                        .lock()
+                        .told
+                        .entry(shard)
+                        .and_modify(|told| *told = close.max(*told))
+                        .or_insert(close);
+                    self.check_told_close(shard)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn note_logged_seal(&self, shard: Shard, now: Time) -> Result<()> {
+        self.seen.lock().first_sealed.entry(shard).or_insert(now);
+        self.check_told_close(shard)
+    }
+
+    fn check_told_close(&self, shard: Shard) -> Result<()> {
+        let seen = self.seen.lock();
+        if let (Some(told), Some(sealed)) = (seen.told.get(&shard), seen.first_sealed.get(&shard))
+            && self.are_clocks_right
+        {
+            let early_by = told.since(*sealed);
+            ensure!(
+                early_by.is_zero(),
+                "saw {shard} sealed {early_by:?} before the close that bidders were told"
+            );
+        }
+        Ok(())
+    }
+
     fn check_least_time(&self, shard: Shard, ledger: &Ledger, now: Time) -> Result<()> {
         let window = shard.window;
         let seen = self.seen.lock();
@@ -117,6 +162,11 @@ impl Listener {
             Message::Feed(_, Feed::Entry(Entry::MoveClose(moved))) => {
                 self.checker.check_move(moved, ledger)?
             }
+            Message::Feed(_, Feed::Entry(Entry::Seal(held))) => {
+                self.checker.note_open_windows(ledger, now);
+                self.checker.note_logged_seal(held.seal.statement.shard, now)?;
+            }
+            Message::Reply(Reply::Calendar(calendar)) => self.checker.note_calendar(calendar, ledger)?,
             Message::Feed(_, Feed::Start { .. } | Feed::Entry(_)) => {
                 self.checker.note_open_windows(ledger, now)
             }
