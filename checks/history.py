@@ -32,7 +32,6 @@ SECOND_US = 1_000_000
 NAME_DIGITS = 16
 NO_HEAD = "0" * NAME_DIGITS
 LEAST_TIME_MAX_S = 15
-MOVES_MAX = 3
 PROMPT_US = 3 * SECOND_US
 SPEED_RULES = {"timely", "prompt_after_a_power_cut"}
 
@@ -443,19 +442,15 @@ def never_guessed(run):
 
 @rule
 def an_outage_moves_the_close(run):
-    """A rush that an outage broke is given again in full, three times at most, and later windows keep their least
-    time. A close that bidders were told of is kept, unless cheaters help to seal."""
+    """A rush that an outage broke is given again in full, and later windows keep their least time.
+    A close that bidders were told of is kept, whatever cheaters do."""
     conditions = run.conditions
     for round_ in sorted(conditions.must_move):
         if round_ not in run.moved_us:
             yield f"an outage broke the rush of round {round_}, and no bidder was told of a new close"
         elif conditions.outage_us and run.last_close_us(round_) < conditions.outage_us[1] + run.least_time_us:
             yield f"round {round_} closed less than its least time after the outage"
-    # Later windows are also pushed back by each move before them, and each shard has moves of its own.
-    closes = {event["moved_to_us"] for event in run.events["moved"] if event["round"] == 0}
-    if len(closes) > MOVES_MAX * sum(run.round_of(shard) == 0 for shard in run.shards):
-        yield f"the close of round 0 moved {len(closes)} times"
-    if conditions.cheaters or not conditions.window_s:
+    if not conditions.window_s:
         return
     for round_, news_us in run.first_news_us.items():
         if round_ in run.moved_us and news_us < run.last_close_us(round_):

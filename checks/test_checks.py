@@ -136,11 +136,6 @@ def moved_too_little(doctor):
     doctor.assume(must_move=frozenset([0]), outage_us=(0, doctor.last("closes", round=0)["close_us"]))
 
 
-def moved_four_times(doctor):
-    for by_us in range(1, 5):
-        move(doctor, 0, by_us)
-
-
 def next_round_cut_short(doctor):
     move(doctor, 0, 1)
     doctor.last("excerpt", round=1).update(at_us=doctor.last("closes", round=0)["close_us"] + 5_000_000)
@@ -233,7 +228,6 @@ DOCTORINGS = [
     ("never_guessed", "published without", lambda d: d.assume(outage_us=(0, 2**60), partitioned=True)),
     ("an_outage_moves_the_close", "no bidder was told", lambda d: d.assume(must_move=frozenset([0]))),
     ("an_outage_moves_the_close", "least time after the outage", moved_too_little),
-    ("an_outage_moves_the_close", "moved 4 times", moved_four_times),
     ("an_outage_moves_the_close", "before the close that bidders were told", lambda d: move(d, 1, 2**40)),
     ("an_outage_moves_the_close", "least time after the round before", next_round_cut_short),
     ("prompt_after_a_power_cut", "after the cluster", one_bidder_left_waiting),

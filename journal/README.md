@@ -139,3 +139,4 @@ If you read only five, read 01, 40, 71, 100 and 125.
 | | mends after the second attack |
 | --- | --- |
 | [182](182-published-is-not-stored.md) | Published is not stored, and two more ways to lose a result or misplace a bid |
+| [177](177-a-close-that-is-true.md) | A close that is true |

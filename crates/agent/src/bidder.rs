@@ -133,7 +133,7 @@ impl Bidder {
 
     /// How much later than by the schedule a window closes, because of an outage.
     pub fn delay_of(&self, window: Window) -> Duration {
-        self.calendar().delay_of(window, self.stages())
+        self.calendar().delay_of(window, self.client.program())
     }
 
     /// Refuses a window that is known to be over, or that is too far ahead.

@@ -6,14 +6,15 @@
 
 use crate::{
     diary::{Errand, Filled, Note},
-    moves::MovedCloses,
     observer::{Event, Reporter},
+    subscription::Subscription,
     switchboard::Switchboard,
 };
 use bulkhead_host::Host;
-use bulkhead_primitives::{OperatorId, Roster, Time, Window, codec};
+use bulkhead_primitives::{OperatorId, Roster, Shard, Time, Window, codec};
 use bulkhead_protocol::{
     bidder::{Reply, Request},
+    motion::Program,
     receipt::{Receipt, Tally},
     sheet::{MAX_SHEET_BYTES, Refusal, SheetId},
 };
@@ -60,7 +61,6 @@ pub(crate) enum News {
     Connected,
     Receipt(Box<Receipt>),
     Refused { sheets: Vec<SheetId>, reason: Refusal },
-    ClosesMoved(Vec<(Window, Time)>),
 }
 
 /// From the rest of the client.
@@ -119,7 +119,8 @@ pub(crate) struct Courier {
     settled: BTreeMap<SheetId, (Arc<Filled>, Verdict)>,
     tracked: u64,
     headway: BTreeMap<OperatorId, Headway>,
-    moved_closes: MovedCloses,
+    /// The moved closes that the observer has been told of.
+    moved_closes: BTreeMap<Shard, Time>,
     /// No pending sheet is due before this.
     next_due: Time,
 }
@@ -143,7 +144,7 @@ impl Courier {
             settled,
             tracked,
             headway,
-            moved_closes: MovedCloses::default(),
+            moved_closes: BTreeMap::new(),
             next_due: Time::NEVER,
         }
     }
@@ -170,7 +171,10 @@ impl Courier {
         mut self,
         mut commands: mpsc::UnboundedReceiver<Command>,
         mut news: mpsc::Receiver<(OperatorId, News)>,
+        subscription: Arc<Subscription>,
+        program: Program,
     ) {
+        let mut calendar = None;
         let (mut alarm_at, mut alarm) = (Time::NEVER, self.host.sleep_until(Time::NEVER));
         loop {
             if self.next_due != alarm_at {
@@ -187,6 +191,10 @@ impl Courier {
                 () = &mut alarm => {
                     (alarm_at, alarm) = (Time::NEVER, self.host.sleep_until(Time::NEVER));
                     self.resend_due();
+                }
+                changed = subscription.until(|believed| calendar.as_ref() != Some(believed)) => {
+                    self.note_moved_closes(changed.moved_closes(&program));
+                    calendar = Some(changed);
                 }
                 Some((operator, news)) = news.recv() => self.hear(operator, news),
             }
@@ -213,9 +221,12 @@ impl Courier {
                     self.next_due = Time::default();
                 }
             }
-            Command::MovedClose(window, answer) => drop(answer.send(self.moved_closes.get(window))),
+            Command::MovedClose(window, answer) => {
+                let closes = self.moved_closes.range(window.shard(0)..=window.shard(u16::MAX));
+                answer.send(closes.map(|(_, close)| *close).max()).ok();
+            }
             Command::ForgetBefore(round) => {
-                self.moved_closes.forget_before(round);
+                self.moved_closes.retain(|shard, _| shard.window.round >= round);
                 self.settled.retain(|_, (filled, _)| filled.sheet.header.shard.window.round >= round);
             }
         }
@@ -259,19 +270,21 @@ impl Courier {
                 sheets.iter().for_each(|id| self.note_refusal(operator, id, reason));
                 self.reporter.report(|| Event::Refusal { operator, sheets, reason });
             }
-            News::ClosesMoved(closes) => {
-                let witnesses = self.roster.committee().witnesses();
-                for (window, close) in self.moved_closes.hear(operator, closes, witnesses) {
-                    self.start_afresh(window);
-                    self.reporter.report(|| Event::CloseMoved { window, close });
-                }
+        }
+    }
+
+    fn note_moved_closes(&mut self, closes: Vec<(Shard, Time)>) {
+        for (shard, close) in closes {
+            if self.moved_closes.insert(shard, close) != Some(close) {
+                self.start_afresh(shard);
+                self.reporter.report(|| Event::CloseMoved { shard, close });
             }
         }
     }
 
     /// The pauses have grown during the outage, and may now be longer than what is left of the window.
-    fn start_afresh(&mut self, window: Window) {
-        for pending in self.pending.values_mut().filter(|pending| pending.window() == window) {
+    fn start_afresh(&mut self, shard: Shard) {
+        for pending in self.pending.values_mut().filter(|pending| pending.sheet.sheet.header.shard == shard) {
             pending.due = Time::default();
             pending.pause = PAUSE_MIN / 2;
             pending.hurried = 0;

@@ -19,7 +19,6 @@ mod facts;
 mod head_votes;
 mod line;
 mod listing;
-mod moves;
 mod observer;
 mod opener;
 mod own_sheets;
@@ -165,11 +164,11 @@ impl Client {
         let pad_keys = shelf.pad_keys().await?;
         let (scribe, read) = recall(shelf, welcome.program.form.stages, &mut register, &mut courier).await?;
         let first_round = scribe.first_round();
-        subscription.set_stages(welcome.program.form.stages);
+        subscription.set_program(welcome.program.clone());
         if let Some(round) = register.last_round() {
             subscription.note_sheet(round);
         }
-        tasks.push(host.spawn(courier.run(commands, news)));
+        tasks.push(host.spawn(courier.run(commands, news, subscription.clone(), welcome.program.clone())));
         tasks.push(host.spawn(async move {
             if let Err(error) = scribe.run(errands).await {
                 tracing::error!(%error, "the bidder's disk has failed, so no more sheets can be sent");
@@ -234,7 +233,7 @@ impl Client {
         progress.await.map_err(|_| Error::Stopped)
     }
 
-    /// The later close that this client has been told of, if an outage has moved the window's. It is kept until
+    /// The latest close that this client has been told of, if outages have moved some of the window's shards. It is kept until
     /// the round's results are marked as read. [`Event::CloseMoved`] tells of it at once.
     pub async fn moved_close(&self, window: Window) -> Result<Option<Time>, Error> {
         let (answer, close) = oneshot::channel();

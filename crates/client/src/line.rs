@@ -210,7 +210,6 @@ impl Line {
             Reply::Refused { sheets, reason } => {
                 self.tell_courier(News::Refused { sheets, reason }, frame_bytes).await
             }
-            Reply::ClosesMoved(closes) => self.tell_courier(News::ClosesMoved(closes), frame_bytes).await,
             Reply::Calendar(calendar) => {
                 self.subscription.hear(self.operator, calendar.clone());
                 self.board.deliver(self.operator, Reply::Calendar(calendar));

@@ -1,7 +1,7 @@
 //! A running account of what a client sends and gets.
 
 use crate::{Fate, Filled};
-use bulkhead_primitives::{Digest, OperatorId, Party, Shard, Time, Window};
+use bulkhead_primitives::{Digest, OperatorId, Party, Shard, Time};
 use bulkhead_protocol::{
     receipt::Receipt,
     sheet::{Refusal, SheetId},
@@ -33,9 +33,9 @@ pub enum Event {
         sheet: Arc<Filled>,
         fate: Fate,
     },
-    /// After an outage the window takes bids until this later time. Its unsettled sheets are sent again.
+    /// After an outage the shard takes bids until this later time. Its unsettled sheets are sent again.
     CloseMoved {
-        window: Window,
+        shard: Shard,
         close: Time,
     },
     /// An operator's answer about a shard's results, and the link of the head that it showed.

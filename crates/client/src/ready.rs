@@ -20,13 +20,13 @@ impl Client {
             return None;
         }
         let mut window = open;
-        while calendar.close_of(window, stages) <= self.0.host.now()
+        while calendar.close_of(window, self.program()) <= self.0.host.now()
             && window.next(stages).round < open.round + OPEN_ROUNDS
             && calendar.retired_before(window.next(stages).round).is_none()
         {
             window = window.next(stages);
         }
-        Some((window, calendar.close_of(window, stages)))
+        Some((window, calendar.close_of(window, self.program())))
     }
 
     /// Prepares for each window. Bids can then be signed even while the cluster is out of reach, and those that a

@@ -9,6 +9,7 @@ use bulkhead_primitives::{Committee, OperatorId, Time, Window};
 use bulkhead_protocol::{
     bidder::{Calendar, Reply, Request},
     ledger::OPEN_ROUNDS,
+    motion::Program,
 };
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -26,8 +27,7 @@ struct State {
     believed: Option<Calendar>,
     /// No sheet of this round or a later one had been saved when this process started.
     first_new_round: Option<u64>,
-    /// The program's, once it is known.
-    stages: Option<u8>,
+    program: Option<Program>,
     /// The latest round in which this party is known to have a sheet.
     last_bid_round: Option<u64>,
 }
@@ -37,8 +37,8 @@ impl Subscription {
         Self { committee, state: Mutex::default(), changed: Notify::new() }
     }
 
-    pub fn set_stages(&self, stages: u8) {
-        self.state.lock().stages = Some(stages);
+    pub fn set_program(&self, program: Program) {
+        self.state.lock().program = Some(program);
     }
 
     pub fn note_sheet(&self, round: u64) {
@@ -78,7 +78,7 @@ impl Subscription {
     /// Whether the party has no sheet in the window's round, and the window is not due to close before `time`.
     pub fn is_idle_until(&self, window: Window, time: Time) -> bool {
         let state = self.state.lock();
-        let (Some(calendar), Some(stages)) = (&state.believed, state.stages) else { return false };
+        let (Some(calendar), Some(program)) = (&state.believed, &state.program) else { return false };
         if calendar.retired_before(window.round).is_some() {
             return true;
         }
@@ -86,12 +86,12 @@ impl Subscription {
             return false;
         }
         // A window that is closed by hand may close at any moment.
-        let close = calendar.close_of(window, stages);
+        let close = calendar.close_of(window, program);
         close != Time::NEVER && close > time
     }
 
     /// Waits for a calendar that passes the test.
-    async fn until(&self, is_wanted: impl Fn(&Calendar) -> bool) -> Calendar {
+    pub async fn until(&self, is_wanted: impl Fn(&Calendar) -> bool) -> Calendar {
         loop {
             let changed = self.changed.notified();
             let believed = self.state.lock().believed.clone();

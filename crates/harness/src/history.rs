@@ -146,9 +146,11 @@ impl<W: Write> Page<'_, W> {
                 Fate::Refused(why) => ("refused", json!({"sheet": short(&sheet.id), "reason": reason(why)})),
                 Fate::Forgotten => ("forgotten", json!({"sheet": short(&sheet.id)})),
             },
-            Event::CloseMoved { window, close } => {
-                ("moved", json!({"round": window.round, "stage": window.stage, "moved_to_us": close}))
-            }
+            Event::CloseMoved { shard, close } => (
+                "moved",
+                json!({"round": shard.window.round, "stage": shard.window.stage, "shard": shard.index,
+                    "moved_to_us": close}),
+            ),
             Event::Excerpt { operator, shard, head, results, valid } => {
                 let fields = json!({"operator": operator, "round": shard.window.round, "stage": shard.window.stage,
                     "shard": shard.index, "head": short(&head), "results": results, "valid": valid});

@@ -65,6 +65,7 @@ impl Intake {
             had.signer == hold.signer && had.statement.author == author && self.is_current(had, ledger)
         };
         seal.shard == self.seat.shard
+            && seal.moves == self.sealing.moves
             && ledger.roster().committee().contains(author)
             && author != hold.signer
             && self.is_current(hold, ledger)

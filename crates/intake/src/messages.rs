@@ -70,6 +70,8 @@ pub(crate) enum Record {
         start: u32,
         places: Vec<u32>,
     },
-    /// This operator has stopped taking bids for good.
-    Closed,
+    /// This operator has stopped taking bids, until the ledger counts more moves than this.
+    Closed {
+        moves: u64,
+    },
 }

@@ -97,7 +97,6 @@ impl Intake {
     pub(crate) fn serve_report(&mut self, to: OperatorId, life: Life, ledger: &Ledger) {
         let book = self.book_of(to, ledger);
         if book.life == life {
-            self.outages.recovering.insert(to);
             let report = Report {
                 your_life: life,
                 my_life: self.seat.life,

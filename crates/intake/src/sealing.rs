@@ -2,6 +2,7 @@
 //!
 //! Closing waits for no disk. If this process dies, its seal is either in the log before its next life
 //! begins, and that life then gives no receipts, or it is refused for ever, and the next life seals anew.
+//! A move of the close voids a seal in the same way, and then this life seals anew.
 
 use crate::{BookName, Effect, Intake, Message, copies::starts_with, store::Places};
 use bulkhead_primitives::{OperatorId, Shard, Signed};
@@ -28,6 +29,11 @@ pub struct AgreedSet {
 #[derive(Default)]
 pub(crate) struct Sealing {
     pub closed: bool,
+    /// On the administrator's word, which no move overrides.
+    is_closed_for_good: bool,
+    pub ticks_closed: u64,
+    /// The ledger's count of moves. Seals with any other are void.
+    pub moves: u64,
     prepared_percent: u8,
     own: Option<Signed<Seal>>,
     claims: BTreeMap<OperatorId, Claim>,
@@ -59,7 +65,31 @@ impl Intake {
     /// Stops giving receipts for good, on the administrator's word and whatever outage there has been.
     pub fn close(&mut self, ledger: &Ledger) {
         self.sealing.closed = true;
+        self.sealing.is_closed_for_good = true;
         self.advance(ledger);
+    }
+
+    /// Opens the shard again if the log has taken a move ahead of the seals. It will never take ours now.
+    pub(crate) fn follow_moves(&mut self, ledger: &Ledger) {
+        let shard = self.seat.shard;
+        let Some(deployment) = ledger.deployment(shard.window.deployment) else { return };
+        let moves = deployment.moves().count(shard);
+        if moves <= self.sealing.moves || self.is_fixed(ledger) {
+            return;
+        }
+        if self.sealing.closed {
+            tracing::info!(path = "seal-voided", %shard, "the close has moved after we had closed");
+            self.outages.is_suspended = true;
+        }
+        let Sealing { is_closed_for_good, prepared_percent, .. } = self.sealing;
+        self.sealing = Sealing {
+            closed: is_closed_for_good,
+            is_closed_for_good,
+            moves,
+            prepared_percent,
+            ..Sealing::default()
+        };
+        self.assembly = Default::default();
     }
 
     /// Sets what our seal will say of the pool, if it has not been signed yet.
@@ -74,7 +104,7 @@ impl Intake {
     pub(crate) fn take_seal(&mut self, from: OperatorId, signed: Signed<Seal>, ledger: &Ledger) {
         let seal = signed.statement;
         let book = self.book_of(from, ledger);
-        if (seal.shard, seal.life) != (self.seat.shard, book.life) {
+        if seal.shard != self.seat.shard || seal.life != book.life || seal.moves != self.sealing.moves {
             return;
         }
         match self.sealing.claims.get(&from).filter(|claim| claim.seal.life == seal.life) {
@@ -100,6 +130,7 @@ impl Intake {
             let seal = Seal {
                 shard: self.seat.shard,
                 life: self.seat.life,
+                moves: self.sealing.moves,
                 book: Extent::of(&self.book.ids),
                 prepared_percent: self.sealing.prepared_percent,
             };

@@ -133,15 +133,23 @@ fn a_window_that_opens_late_gets_its_least_time() {
     assert!(moves(&staged).iter().all(|moved| moved.shard.window.round >= 2));
 }
 
-/// The other four seal before they can have noticed anything.
+/// The other four seal before they can have noticed anything, so each sheet that was sent in time is in their books.
 #[test]
-fn three_who_have_not_sealed_move_the_close_and_the_other_seals_stand() {
+fn an_outage_that_begins_at_the_close_moves_nothing_and_loses_no_bid() {
     let script = async |cluster: &Cluster| pause(&Clock::of(cluster).await, 0..3, -0.1..5.0).await;
-    let moves = moves(&stage(0, scenario(1), script).unwrap());
-    assert_eq!(moves.len(), 1);
-    for report in &moves[0].reports {
-        assert_eq!(report.statement.has_sealed, report.signer.0 >= 3);
-    }
+    let staged = stage(0, scenario(1), script).unwrap();
+    assert_every_bid_got_in(&staged);
+    assert_eq!(moves(&staged), []);
+}
+
+/// The cheaters report an outage, and have sealed all the same.
+/// Three honest operators were down, and two have sealed by the time that the close moves.
+#[test]
+fn those_who_had_sealed_take_bids_again_once_the_close_has_moved() {
+    let script = async |cluster: &Cluster| pause(&Clock::of(cluster).await, 0..3, -0.1..5.0).await;
+    let staged = stage(0, with_two_cheaters(scenario(1)), script).unwrap();
+    assert_eq!(moves(&staged).len(), 1);
+    assert!(staged.took("seal-voided") >= 2);
 }
 
 /// The log is stalled at the close, so the seals are still on their way when the power fails.
@@ -156,17 +164,18 @@ fn a_power_cut_after_the_seals_does_not_open_the_window_again() {
     assert_eq!(moves(&stage(0, scenario(1), script).unwrap()), []);
 }
 
+/// No rush is ever whole. The shard closes once its bidders have had three least times in pieces.
 #[test]
-fn a_close_moves_three_times_at_most() {
+fn outages_without_end_do_not_keep_a_window_open_for_ever() {
     let script = async |cluster: &Cluster| {
         let clock = Clock::of(cluster).await;
-        for outage in 0..8 {
+        for outage in 0..10 {
             let start = f64::from(outage) * 8.0 - 6.0;
             pause(&clock, 0..3, start..start + 3.0).await;
         }
+        panic!("the window is still open");
     };
-    let moves = moves(&stage(0, scenario(1), script).unwrap());
-    assert_eq!(moves.iter().filter(|moved| moved.shard.window.round == 0).count(), 3);
+    assert_every_bid_got_in(&stage(0, scenario(1), script).unwrap());
 }
 
 #[test]
@@ -191,13 +200,13 @@ fn two_cheaters_cannot_move_a_close() {
     assert_eq!((moves(&staged).len(), staged.took("close-suspended")), (0, 0));
 }
 
-/// With them, that makes three or four who have not sealed and report an outage.
+/// With them, that makes three or four who say that there was an outage.
 #[test]
 fn nor_can_they_with_honest_operators_that_really_were_down() {
     for honest in [0..1, 0..2] {
         let script = async |cluster: &Cluster| pause(&Clock::of(cluster).await, honest, -8.0..-3.0).await;
         let staged = stage(0, with_two_cheaters(scenario(1)), script).unwrap();
-        assert!(staged.took("cheated: submitted a move on three reports or more") > 0);
+        assert!(staged.took("cheated: submitted a move of its own making") > 0);
         assert_eq!(moves(&staged), []);
     }
 }
@@ -320,7 +329,11 @@ fn an_outage_of_one_shard_moves_the_close_of_that_shard_alone() {
         workers.iter().for_each(Machine::resume);
     };
     let staged = stage(0, scenario, script).unwrap();
-    let shards: BTreeSet<u16> = moves(&staged).iter().map(|moved| moved.shard.index).collect();
+    let shards: BTreeSet<u16> = moves(&staged)
+        .iter()
+        .filter(|moved| moved.shard.window.round < 2)
+        .map(|moved| moved.shard.index)
+        .collect();
     assert_eq!(shards.len(), 1);
     assert!(staged.took("told-of-moved-close") > 0);
 }
@@ -334,7 +347,7 @@ impl Meddler for Deny {
             && insider.me.0 >= 5
         {
             heartbeat.testimony = Testimony::NoOutage;
-            //CLOCK
+            heartbeat.clock = self.0.unwrap_or(heartbeat.clock);
         }
         vec![message]
     }
@@ -377,7 +390,7 @@ fn a_fifth_outage_moves_the_close_like_the_first() {
     assert_every_bid_got_in(&stage(0, scenario(1), script).unwrap());
 }
 
-/// After a power cut, operator 2's clock is a day fast for 10 s. Operators 5 and 6 are up at once, or much later.
+/// After a power cut, operator 2's clock is a day fast for 18 s. Operators 5 and 6 are up at once, or much later.
 #[test]
 fn one_wrong_clock_and_two_cheaters_do_not_choose_the_new_close() {
     for lag_s in [0.0, 20.0] {
@@ -387,7 +400,7 @@ fn one_wrong_clock_and_two_cheaters_do_not_choose_the_new_close() {
                 let machines = machines(cluster, 2..3);
                 clock.at(-3.0).await;
                 machines.iter().for_each(|machine| machine.set_skew_millis(24 * 3_600_000));
-                clock.at(8.0).await;
+                clock.at(15.0).await;
                 machines.iter().for_each(|machine| machine.set_skew_millis(0));
             };
             futures::join!(

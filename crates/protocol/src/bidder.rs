@@ -8,6 +8,7 @@
 use crate::{
     close::Moves,
     genesis::Genesis,
+    ledger::OPEN_ROUNDS,
     motion::{Program, Schedule},
     page::PieceName,
     receipt::Receipt,
@@ -153,8 +154,6 @@ pub enum Reply {
         bytes: Bytes,
     },
     Links(u32),
-    /// Unasked: the open windows that close later than the schedule says, because of an outage, and when.
-    ClosesMoved(Vec<(Window, Time)>),
     Selection {
         name: Digest,
         auctions: Vec<Listed>,
@@ -190,13 +189,38 @@ impl Calendar {
         self.last_round.filter(|last| *last < round)
     }
 
-    /// When a window that is not agreed closes: by the schedule, or later after an outage.
-    pub fn close_of(&self, window: Window, stages: u8) -> Time {
-        self.moves.close_of(&self.schedule, window, stages)
+    /// When a shard of a window that is not agreed closes: by the schedule, or later after an outage.
+    pub fn close_of_shard(&self, shard: Shard, program: &Program) -> Time {
+        self.moves.close_of(&self.schedule, shard, program.form.stages)
+    }
+
+    /// Until when every auction of a window takes bids. Those whose shard had an outage may take them for longer.
+    pub fn close_of(&self, window: Window, program: &Program) -> Time {
+        let closes = (0..program.shards).map(|index| self.close_of_shard(window.shard(index), program));
+        closes.min().unwrap_or(Time::NEVER)
     }
 
     /// How much later than by the schedule that is.
-    pub fn delay_of(&self, window: Window, stages: u8) -> Duration {
-        self.close_of(window, stages).since(self.schedule.close_of(window, stages))
+    pub fn delay_of(&self, window: Window, program: &Program) -> Duration {
+        self.close_of(window, program).since(self.schedule.close_of(window, program.form.stages))
+    }
+
+    /// The open shards that close later than the schedule says, and when.
+    pub fn moved_closes(&self, program: &Program) -> Vec<(Shard, Time)> {
+        let stages = program.form.stages;
+        let mut moved = Vec::new();
+        let mut window = self.open;
+        while window.round < self.open.round.saturating_add(OPEN_ROUNDS)
+            && self.retired_before(window.round).is_none()
+        {
+            for shard in (0..program.shards).map(|index| window.shard(index)) {
+                let close = self.close_of_shard(shard, program);
+                if close > self.schedule.close_of(window, stages) {
+                    moved.push((shard, close));
+                }
+            }
+            window = window.next(stages);
+        }
+        moved
     }
 }

@@ -1,119 +1,135 @@
-//! When a window closes, and how the log moves that after an outage.
+//! When a shard closes, and how the log moves that after an outage.
 //!
-//! A window that closes by the clock is owed its *least time*: an unbroken stretch before its close in which a
-//! quorum of operators takes bids. That stretch is the window's *rush*. An operator that saw it broken signs an
-//! [`OutageReport`], and a quorum of reports is a [`MoveClose`], an entry of the log. The log takes it if
+//! A shard that closes by the clock is owed its *least time*: an unbroken stretch before its close in which a quorum
+//! of operators takes bids. That stretch is its *rush*. An operator that saw it broken, and whose peers do not refute
+//! that, signs an [`OutageReport`]. Reports from t + 1 operators are a [`MoveClose`], an entry of the log.
 //!
-//! - t + 1 of the signers have not sealed, so that no five seals can be had without one of them;
-//! - none of the shard's seals is in the log, and the shard has moved the close fewer than [`MOVES_MAX`] times.
+//! Each shard has its own close, since it has its own workers and so its own outages. Each later shard with the same
+//! index then closes at least its least time after the one before, until the schedule has caught up.
 //!
-//! Those who have sealed stay sealed, and sign as witnesses. We ask for a quorum, and not just for the t + 1,
-//! because two cheaters and one honest operator that was down alone would be t + 1.
+//! The log orders moves and seals, so a close that it shows is true:
 //!
-//! Each later window then closes at least its least time after the one before, until the schedule has caught up.
+//! - it takes no move once the shard has a seal, nor a seal before the previous window's shard has one;
+//! - a seal names how many moves its signer had seen, and the log refuses one that a move has overtaken.
 
-use crate::motion::Schedule;
+use crate::{motion::Schedule, timing};
 use bulkhead_primitives::{Committee, Shard, Signed, Statement, Time, Window};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, time::Duration};
 
-/// How often one shard's outages can move the close of its window. Shards come back from one outage at different
-/// times, so if they shared this number, the early ones would leave none for the last.
-pub const MOVES_MAX: u8 = 3;
-/// Long enough for every bidder to connect again and resend, and short enough to wait for a result.
-const LEAST_TIME_MAX: Duration = Duration::from_secs(15);
-
 impl Schedule {
-    /// How long a window takes bids at least. It is under a period, so that late windows catch up.
+    /// How long a shard takes bids at least. It is under a period, so that late windows catch up.
     pub fn least_time(&self) -> Duration {
-        LEAST_TIME_MAX.min(self.period / 2)
+        timing::LEAST_TIME_MAX.min(self.period / 2)
     }
 }
 
-/// "Since this shard's rush began, I have not been in touch with a quorum all the time. I am now."
+/// "This shard's rush was broken, and too few of my peers say otherwise."
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OutageReport {
     pub shard: Shard,
     /// The close that is to move. So a report serves for one move only.
     pub close: Time,
-    /// The close that would give the window its least time, by the signer's clock.
+    /// The close that would give the shard its least time.
     pub proposed: Time,
-    pub has_sealed: bool,
 }
 
 impl Statement for OutageReport {
     const DOMAIN: &'static str = "outage report";
 }
 
-/// An entry of the log that moves a window's close.
+/// An entry of the log that moves a shard's close.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MoveClose {
     pub shard: Shard,
-    /// From a quorum of operators, in rising order.
+    /// From t + 1 operators, in rising order.
     pub reports: Vec<Signed<OutageReport>>,
 }
 
 impl MoveClose {
     /// Whether these are enough reports to move that close. Their signatures are checked elsewhere.
     pub fn is_sufficient(&self, close: Time, committee: Committee) -> bool {
-        let is_about_it = |report: &Signed<OutageReport>| {
-            report.statement.shard == self.shard && report.statement.close == close
+        let new_close = self.new_close();
+        let is_in_agreement = |report: &Signed<OutageReport>| {
+            let report = &report.statement;
+            report.shard == self.shard
+                && report.close == close
+                && new_close.since(report.proposed) <= timing::CLOCK_SKEW_MAX
         };
-        let unsealed = self.reports.iter().filter(|report| !report.statement.has_sealed).count();
-        self.reports.len() == committee.quorum()
+        self.reports.len() == committee.witnesses()
             && self.reports.is_sorted_by(|earlier, later| earlier.signer < later.signer)
-            && self.reports.iter().all(is_about_it)
-            && unsealed >= committee.witnesses()
+            && self.reports.iter().all(is_in_agreement)
     }
 
-    /// The median of the proposals. Of a quorum, it lies between two honest ones, whatever cheaters propose.
+    /// The latest proposal. One of them is honest, so cheaters cannot shorten the time, and add little to it.
     pub fn new_close(&self) -> Time {
-        let mut proposals: Vec<Time> = self.reports.iter().map(|report| report.statement.proposed).collect();
-        proposals.sort_unstable();
-        proposals.get(proposals.len() / 2).copied().unwrap_or_default()
+        self.reports.iter().map(|report| report.statement.proposed).max().unwrap_or_default()
     }
 }
 
-/// The moves that still put off the close of some window that is not agreed.
+/// The moves of a deployment's closes, by the index of the shard.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Moves(BTreeMap<Window, Moved>);
+pub struct Moves(BTreeMap<u16, ShardMoves>);
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct ShardMoves {
+    /// Those that still put off the close of some window that is not agreed.
+    recent: BTreeMap<Window, Moved>,
+    /// How many have been dropped from `recent`.
+    spent: u64,
+}
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Moved {
     close: Time,
-    /// By the index of the shard that asked.
-    times: BTreeMap<u16, u8>,
+    times: u64,
 }
 
 impl Moves {
-    /// When a window that is not agreed closes.
-    pub fn close_of(&self, schedule: &Schedule, window: Window, stages: u8) -> Time {
-        let mut close = schedule.close_of(window, stages);
-        for (earlier, moved) in self.0.range(..=window) {
-            close = close.max(moved.close + least_time_between(schedule, *earlier, window, stages));
+    /// When a shard of a window that is not agreed closes.
+    pub fn close_of(&self, schedule: &Schedule, shard: Shard, stages: u8) -> Time {
+        let mut close = schedule.close_of(shard.window, stages);
+        let Some(moves) = self.0.get(&shard.index) else { return close };
+        for (earlier, moved) in moves.recent.range(..=shard.window) {
+            close = close.max(moved.close + least_time_between(schedule, *earlier, shard.window, stages));
         }
         close
     }
 
-    /// How often this shard has moved its window's close.
-    pub fn times(&self, shard: Shard) -> u8 {
-        let Some(moved) = self.0.get(&shard.window) else { return 0 };
-        moved.times.get(&shard.index).copied().unwrap_or(0)
+    /// How many moves there have been of this shard, and of those with its index in earlier windows. Until the
+    /// shard has a seal in the log this only grows. From then until its window is agreed, it stays as it is.
+    pub fn count(&self, shard: Shard) -> u64 {
+        let Some(moves) = self.0.get(&shard.index) else { return 0 };
+        let recent: u64 = moves.recent.range(..=shard.window).map(|(_, moved)| moved.times).sum();
+        moves.spent + recent
     }
 
     pub(crate) fn add(&mut self, shard: Shard, close: Time) {
-        let moved = self.0.entry(shard.window).or_default();
+        let moved = self.0.entry(shard.index).or_default().recent.entry(shard.window).or_default();
         moved.close = close;
-        *moved.times.entry(shard.index).or_default() += 1;
+        moved.times += 1;
+    }
+
+    /// Puts every close back on the schedule. The counts stay, or a seal that was void would be good again.
+    pub(crate) fn cancel(&mut self) {
+        for moved in self.0.values_mut().flat_map(|moves| moves.recent.values_mut()) {
+            moved.close = Time::default();
+        }
     }
 
     /// Drops the moves of agreed windows with which the schedule has caught up.
     pub(crate) fn drop_spent(&mut self, schedule: &Schedule, first_open: Window, stages: u8) {
         let scheduled = schedule.close_of(first_open, stages);
-        self.0.retain(|window, moved| {
-            *window >= first_open
-                || moved.close + least_time_between(schedule, *window, first_open, stages) > scheduled
-        });
+        for ShardMoves { recent, spent } in self.0.values_mut() {
+            recent.retain(|window, moved| {
+                let is_in_force = *window >= first_open
+                    || moved.close + least_time_between(schedule, *window, first_open, stages) > scheduled;
+                if !is_in_force {
+                    *spent += moved.times;
+                }
+                is_in_force
+            });
+        }
     }
 }
 

@@ -99,7 +99,8 @@ pub fn held_seal(ledger: &Ledger, shard: Shard, signer: OperatorId) -> HeldSeal 
 
 pub fn held_book(ledger: &Ledger, shard: Shard, signer: OperatorId, book: Extent) -> HeldSeal {
     let life = |operator| ledger.life(Scope::of(shard), operator);
-    let seal = Seal { shard, life: life(signer), book, prepared_percent: 0 };
+    let moves = ledger.deployment(shard.window.deployment).map_or(0, |it| it.moves().count(shard));
+    let seal = Seal { shard, life: life(signer), moves, book, prepared_percent: 0 };
     let hold = |holder| sign(ledger, holder, Hold { author: signer, seal, life: life(holder) });
     let committee = ledger.roster().committee();
     let holds = committee.peers(signer).take(committee.quorum() - 1).map(hold).collect();

@@ -32,3 +32,4 @@ pub mod results;
 pub mod seal;
 pub mod sheet;
 pub mod standing;
+pub mod timing;

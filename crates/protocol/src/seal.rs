@@ -28,6 +28,9 @@ impl Extent {
 pub struct Seal {
     pub shard: Shard,
     pub life: Life,
+    /// The [count](crate::close::Moves::count) of moves in the signer's ledger. One more makes this seal void, and
+    /// only then may its signer give receipts again.
+    pub moves: u64,
     pub book: Extent,
     /// How much of the products that the signer expects to need it has ready. Nobody can check this, so it may
     /// decide nothing but speed.

@@ -122,10 +122,13 @@ pub fn run(arguments: Arguments) -> Result<()> {
 
 /// On standard error, since standard output is for JSON.
 fn tell_of_move(event: &Event, now: Time) {
-    if let Event::CloseMoved { window, close } = event {
-        let Window { round, stage, .. } = window;
+    if let Event::CloseMoved { shard, close } = event {
+        let Window { round, stage, .. } = shard.window;
         let seconds = close.since(now).as_secs();
-        let news = format!("after an outage, round {round}, stage {stage} takes bids for {seconds} s more");
+        let news = format!(
+            "after an outage, shard {} of round {round}, stage {stage} takes bids for {seconds} s more",
+            shard.index
+        );
         writeln!(std::io::stderr(), "note: {news}").ok();
     }
 }
@@ -177,7 +180,7 @@ impl Bidder {
 
     /// The window of this stage that took bids at `moment`, or was the next to.
     fn window_at(&self, calendar: &Calendar, stage: u8, moment: Time) -> Window {
-        let close_of = |window| calendar.close_of(window, self.client.program().form.stages);
+        let close_of = |window| calendar.close_of(window, self.client.program());
         let mut window = Window { stage, ..calendar.open };
         if window < calendar.open || close_of(window) < moment {
             window.round += 1;
@@ -216,9 +219,10 @@ impl Bidder {
 
         let listing = self.patiently(self.client.auctions(round, Interest::All)).await?;
         home::note_listed(&self.home, &self.client.program().name, round)?;
-        let close = calendar.close_of(window, self.client.program().form.stages);
-        let closes_in_s = (close != Time::NEVER).then(|| close.since(self.host.now()).as_secs());
+        let program = self.client.program();
         for (auction, words) in listing {
+            let close = calendar.close_of_shard(window.shard(program.shard_of(auction)), program);
+            let closes_in_s = (close != Time::NEVER).then(|| close.since(self.host.now()).as_secs());
             let parameters = interface.words_to_json(&interface.parameter_shape(), &words);
             print_line(
                 json!({"round": round, "auction": auction, "parameters": parameters, "closes_in_s": closes_in_s}),

@@ -109,14 +109,13 @@ impl Node {
     fn describe(&self, deployment: &Deployment) -> DeploymentStatus {
         let open = deployment.first_open();
         let scheduled = deployment.schedule.close_of(open, deployment.program.form.stages);
+        let last_close = deployment.closes_of(open).max().unwrap_or(scheduled);
         DeploymentStatus {
             id: deployment.id,
             name: deployment.program.name.clone(),
             open,
-            closes: Some(deployment.close_of(open))
-                .filter(|close| *close != Time::NEVER)
-                .map(|close| close.unix_micros),
-            close_moved_ms: deployment.close_of(open).since(scheduled).as_millis() as u64,
+            closes: Some(last_close).filter(|close| *close != Time::NEVER).map(|close| close.unix_micros),
+            close_moved_ms: last_close.since(scheduled).as_millis() as u64,
             last_round: deployment.last_round(),
             auctions: deployment.auctions(open.round).len() as u64,
             published: self.series.get(&deployment.id).and_then(Series::published),

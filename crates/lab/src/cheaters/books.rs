@@ -32,7 +32,9 @@ impl Book {
         let ledger = insider.ledger.as_ref()?;
         let ids: Vec<_> = sheets.iter().map(|sheet| sheet.id(ledger.roster().genesis())).collect();
         let life = ledger.life(Scope::of(shard), insider.me);
-        let seal = insider.sign(Seal { shard, life, book: Extent::of(&ids), prepared_percent: u8::MAX })?;
+        let moves = ledger.deployment(shard.window.deployment)?.moves().count(shard);
+        let seal =
+            insider.sign(Seal { shard, life, moves, book: Extent::of(&ids), prepared_percent: u8::MAX })?;
         Some(Self { seal, ids, sheets, holds: BTreeMap::new() })
     }
 

@@ -1,6 +1,6 @@
-//! Reports an outage in every rush, while it takes bids as usual, and proposes a close that is a day away.
+//! Reports an outage in every rush, while it takes bids as usual, and says that its clock is a day ahead.
 //!
-//! It puts whatever reports it has heard to the log: as they are, and made up to a quorum with signatures of its own.
+//! It puts whatever reports it has heard to the log: as they are, and made up to t + 1 with signatures of its own.
 
 use crate::intercept::{Insider, Line, Meddler, Message};
 use bulkhead_intake::{Heartbeat, Message as Intake, Testimony};
@@ -8,6 +8,7 @@ use bulkhead_primitives::{OperatorId, Shard, Signed};
 use bulkhead_protocol::{
     close::{MoveClose, OutageReport},
     ledger::Entry,
+    timing::CLOCK_SKEW_MAX,
 };
 use bulkhead_worker::wire::Note;
 use std::{collections::BTreeMap, time::Duration};
@@ -41,32 +42,35 @@ impl Meddler for FalseOutage {
         };
         let Some(index) = insider.shard_served_on(line) else { return vec![message] };
         let close = heartbeat.close;
-        let lie =
-            OutageReport { shard: window.shard(index), close, proposed: close + DAY, has_sealed: false };
+        let lie = OutageReport { shard: window.shard(index), close, proposed: close + DAY };
         let Some(lie) = insider.sign(lie) else { return vec![message] };
         insider.confess("reported an outage that it had not seen");
-        let heartbeat = Heartbeat { testimony: Testimony::Outage(Box::new(lie)), ..heartbeat.clone() };
+        let heartbeat = Heartbeat {
+            clock: heartbeat.clock + DAY,
+            testimony: Testimony::Outage(Box::new(lie)),
+            ..heartbeat.clone()
+        };
         vec![Message::Note(Note::Intake(*window, Intake::Heartbeat(heartbeat)))]
     }
 }
 
+/// Tries a close that is a day away, and the latest that the report which was just heard allows.
 fn submit(insider: &mut Insider, mut reports: Reports, heard: OutageReport) -> Option<()> {
-    let quorum = insider.ledger.as_ref()?.roster().committee().quorum();
-    let lie = insider.sign(OutageReport { proposed: heard.close + DAY, has_sealed: false, ..heard })?;
-    reports.insert(insider.me, lie.clone());
-    let entry = |reports: &Reports| {
-        Entry::MoveClose(MoveClose { shard: heard.shard, reports: reports.values().cloned().collect() })
-    };
-    if reports.len() > 2 {
-        insider.confess("submitted a move on three reports or more");
-    }
-    insider.submit(entry(&reports));
-
-    for signer in insider.peers() {
-        if reports.len() < quorum {
-            reports.entry(signer).or_insert(Signed { signer, ..lie.clone() });
+    let needed = insider.ledger.as_ref()?.roster().committee().witnesses();
+    for proposed in [heard.close + DAY, heard.proposed + CLOCK_SKEW_MAX] {
+        let lie = insider.sign(OutageReport { proposed, ..heard })?;
+        reports.insert(insider.me, lie.clone());
+        let mut padded = reports.clone();
+        for signer in insider.peers() {
+            if padded.len() < needed {
+                padded.entry(signer).or_insert(Signed { signer, ..lie.clone() });
+            }
+        }
+        for reports in [&reports, &padded] {
+            insider.confess("submitted a move of its own making");
+            let reports = reports.values().cloned().collect();
+            insider.submit(Entry::MoveClose(MoveClose { shard: heard.shard, reports }));
         }
     }
-    insider.submit(entry(&reports));
     Some(())
 }

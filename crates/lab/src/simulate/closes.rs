@@ -1,8 +1,9 @@
 //! The promises about the close, held against all that honest nodes send.
 //!
 //! 1. No honest operator seals a window sooner than its least time after it opened.
-//! 2. A close moves only on the word of t + 1 honest operators, and at most three times for each shard.
-//! 3. No seal is taken back.
+//! 2. A close moves only on an honest operator's word, and to no later than a rush from now and some slack.
+//! 3. No seal is taken back, unless a move has voided it.
+//! 4. No shard has a seal in the log before the close that an honest gateway has told a bidder.
 //!
 //! The numbers are stated again here, so that a change to the product's cannot go unnoticed.
 
@@ -27,7 +28,8 @@ use std::{
     time::Duration,
 };
 
-const MOVES_MAX: usize = 3;
+/// For the way through the log, and for what cheaters may add.
+const MOVE_SLACK: Duration = Duration::from_secs(6);
 const LEAST_TIME_MAX: Duration = Duration::from_secs(15);
 
 /// Clones share what was seen. It outlives every crash.
@@ -44,8 +46,6 @@ pub struct CloseChecker {
 struct Seen {
     /// When an honest operator first knew each window to be open.
     opened: BTreeMap<Window, Time>,
-    /// The closes to which each shard has moved its window.
-    moves: BTreeMap<Shard, BTreeSet<Time>>,
     /// The latest close that an honest gateway has told a bidder.
     told: BTreeMap<Shard, Time>,
     /// When an honest operator first saw a seal in the log. From then on no bid is sure to count.
@@ -83,16 +83,15 @@ impl CloseChecker {
         }
     }
 
-    fn check_move(&self, moved: &MoveClose, ledger: &Ledger) -> Result<()> {
+    fn check_move(&self, moved: &MoveClose, now: Time) -> Result<()> {
         let window = moved.shard.window;
         let honest = moved.reports.iter().filter(|report| !self.cheaters.contains(&report.signer)).count();
-        let faults = ledger.roster().committee().faults();
-        ensure!(honest > faults, "moved the close of {window} on the word of {honest} honest operators");
-
-        let mut seen = self.seen.lock();
-        let moves = seen.moves.entry(moved.shard).or_default();
-        moves.insert(moved.new_close());
-        ensure!(moves.len() <= MOVES_MAX, "moved the close of {window} {} times", moves.len());
+        ensure!(honest > 0, "moved the close of {window} on the word of cheaters alone");
+        let time_left = moved.new_close().since(now);
+        ensure!(
+            time_left <= LEAST_TIME_MAX + MOVE_SLACK || !self.are_clocks_right,
+            "moved the close of {window} to {time_left:?} from now"
+        );
         Ok(())
     }
 
@@ -102,7 +101,7 @@ impl CloseChecker {
         for window in [calendar.open, calendar.open.next(stages)] {
             for index in 0..deployment.program.shards {
                 let shard = window.shard(index);
-                let close = calendar.close_of(window, stages);
+                let close = calendar.close_of_shard(shard, &deployment.program);
                 if close != Time::NEVER {
                     self.seen
                         .lock()
@@ -144,8 +143,7 @@ impl CloseChecker {
         else {
             return Ok(());
         };
-        let has_moves_left = seen.moves.get(&shard).is_none_or(|moves| moves.len() < MOVES_MAX);
-        if self.are_clocks_right && has_moves_left {
+        if self.are_clocks_right {
             let open_for = now.since(*opened);
             let least_time = LEAST_TIME_MAX.min(deployment.schedule.period / 2);
             ensure!(open_for >= least_time, "sealed {window} only {open_for:?} after it had opened");
@@ -159,9 +157,7 @@ impl Listener {
         let Some(ledger) = &insider.ledger else { return Ok(()) };
         let now = insider.host.now();
         match message {
-            Message::Feed(_, Feed::Entry(Entry::MoveClose(moved))) => {
-                self.checker.check_move(moved, ledger)?
-            }
+            Message::Feed(_, Feed::Entry(Entry::MoveClose(moved))) => self.checker.check_move(moved, now)?,
             Message::Feed(_, Feed::Entry(Entry::Seal(held))) => {
                 self.checker.note_open_windows(ledger, now);
                 self.checker.note_logged_seal(held.seal.statement.shard, now)?;
@@ -174,7 +170,7 @@ impl Listener {
                 let seal = &signed.statement;
                 self.checker.check_least_time(seal.shard, ledger, now)?;
                 match self.seals.get(&seal.shard) {
-                    Some((earlier, _)) if earlier.life == seal.life => {
+                    Some((earlier, _)) if earlier.life == seal.life && earlier.moves == seal.moves => {
                         ensure!(earlier == seal, "sealed {} twice", seal.shard);
                     }
                     _ => drop(self.seals.insert(seal.shard, (*seal, now))),
@@ -186,12 +182,13 @@ impl Listener {
                 {
                     let shard = report.statement.shard;
                     let life = ledger.life(Scope::of(shard), insider.me);
+                    let moves =
+                        ledger.deployment(shard.window.deployment).map_or(0, |it| it.moves().count(shard));
                     // A heartbeat from before the seal can leave after it, if it waited for a link.
-                    let has_sealed = self
-                        .seals
-                        .get(&shard)
-                        .is_some_and(|(seal, at)| seal.life == life && *at < heartbeat.sent);
-                    ensure!(report.statement.has_sealed || !has_sealed, "took back its seal of {shard}");
+                    let has_sealed = self.seals.get(&shard).is_some_and(|(seal, at)| {
+                        seal.life == life && seal.moves == moves && *at < heartbeat.clock
+                    });
+                    ensure!(!has_sealed, "took back its seal of {shard}");
                 }
             }
             _ => {}

@@ -47,7 +47,7 @@ impl History {
         match event {
             Event::Sent(sheet) => self.sent(sheet),
             Event::Settled { sheet, fate } => self.settled(sheet.id, fate, committee),
-            Event::CloseMoved { window, .. } => tracing::info!(path = "told-of-moved-close", %window),
+            Event::CloseMoved { shard, .. } => tracing::info!(path = "told-of-moved-close", %shard),
             Event::Receipt { receipt, valid: Some(true), .. } => {
                 for (_, sheet) in &receipt.sheets {
                     self.facts().signers.entry(*sheet).or_default().insert(receipt.promise.signer);

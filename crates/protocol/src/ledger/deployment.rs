@@ -2,13 +2,13 @@
 
 use super::{Admission, Rejection, require};
 use crate::{
-    close::{MOVES_MAX, MoveClose, Moves},
+    close::{MoveClose, Moves},
     limits::Capacity,
     motion::{Program, Schedule},
     seal::Seal,
 };
 use bulkhead_primitives::{
-    AuctionId, Committee, DeploymentId, Epoch, OperatorId, Party, PublicKey, Shard, Signed, Time, Window,
+    AuctionId, Committee, DeploymentId, Epoch, Party, PublicKey, Shard, Signed, Time, Window,
 };
 use serde::{Deserialize, Serialize};
 use std::{
@@ -122,24 +122,18 @@ impl Deployment {
         window.next(self.program.form.stages)
     }
 
-    /// When a window that is not agreed closes: by the schedule, or later after an outage.
-    pub fn close_of(&self, window: Window) -> Time {
-        self.moves.close_of(&self.schedule, window, self.program.form.stages)
+    /// When a shard of a window that is not agreed closes: by the schedule, or later after an outage.
+    pub fn close_of(&self, shard: Shard) -> Time {
+        self.moves.close_of(&self.schedule, shard, self.program.form.stages)
+    }
+
+    /// The close of each of a window's shards.
+    pub fn closes_of(&self, window: Window) -> impl Iterator<Item = Time> {
+        (0..self.program.shards).map(move |index| self.close_of(window.shard(index)))
     }
 
     pub fn moves(&self) -> &Moves {
         &self.moves
-    }
-
-    /// Whether a window closes later than the schedule says.
-    pub fn has_moved(&self, window: Window) -> bool {
-        self.close_of(window) > self.schedule.close_of(window, self.program.form.stages)
-    }
-
-    /// The open windows that close later than the schedule says, and when.
-    pub fn moved_closes(&self) -> Vec<(Window, Time)> {
-        let moved = self.windows().filter(|window| *window >= self.first_open && self.has_moved(*window));
-        moved.map(|window| (window, self.close_of(window))).collect()
     }
 
     /// Final for any round that is not in the future.
@@ -222,7 +216,7 @@ impl Deployment {
     /// The administrators' word overrides any move.
     pub(super) fn reschedule(&mut self, schedule: Schedule) {
         self.schedule = schedule;
-        self.moves = Moves::default();
+        self.moves.cancel();
     }
 
     pub(super) fn allows_move(&self, wanted: &MoveClose, committee: Committee) -> Result<(), Rejection> {
@@ -234,8 +228,7 @@ impl Deployment {
         require(self.stand(window) == Stand::Open, "the window is not open")?;
         // Five operators have closed before one seal gets in, so too few are left to take bids.
         require(self.seals(wanted.shard).is_empty(), "the shard has been sealed")?;
-        require(self.moves.times(wanted.shard) < MOVES_MAX, "the close has moved as often as it may")?;
-        let close = self.close_of(window);
+        let close = self.close_of(wanted.shard);
         if !wanted.is_sufficient(close, committee) {
             return Err(Rejection::Unsigned);
         }
@@ -246,20 +239,29 @@ impl Deployment {
         self.moves.add(shard, close);
     }
 
-    pub(super) fn allows_seal(
-        &self,
-        shard: Shard,
-        signer: OperatorId,
-        quorum: usize,
-    ) -> Result<(), Rejection> {
+    pub(super) fn allows_seal(&self, seal: &Signed<Seal>, quorum: usize) -> Result<(), Rejection> {
+        let Seal { shard, moves, .. } = seal.statement;
         let exists = shard.window.stage < self.program.form.stages && shard.index < self.program.shards;
         require(exists, "there is no such shard")?;
         let seals = self.seals(shard);
+        let is_wanted = seals.len() < quorum && seals.iter().all(|logged| logged.signer != seal.signer);
         match self.stand(shard.window) {
-            Stand::Future => Err(Rejection::OutOfTurn),
-            Stand::Open if seals.len() < quorum && seals.iter().all(|seal| seal.signer != signer) => Ok(()),
-            _ => Err(Rejection::Repeated),
+            Stand::Future => return Err(Rejection::OutOfTurn),
+            Stand::Open if is_wanted => {}
+            _ => return Err(Rejection::Repeated),
         }
+        // While the previous window's shard can still move, so can this one.
+        if let Some(previous) = shard.window.previous(self.program.form.stages)
+            && self.stand(previous) == Stand::Open
+            && self.seals(previous.shard(shard.index)).is_empty()
+        {
+            return Err(Rejection::OutOfTurn);
+        }
+        // Since a move, the signer may have given receipts for sheets that are not under this seal.
+        if moves != self.moves.count(shard) {
+            return Err(Rejection::Superseded);
+        }
+        Ok(())
     }
 
     pub(super) fn add_seal(&mut self, seal: Signed<Seal>, quorum: usize, epoch: Epoch) {

@@ -259,7 +259,7 @@ impl Ledger {
     fn allows_seal(&self, HeldSeal { seal, holds }: &HeldSeal) -> Result<(), Rejection> {
         let Seal { shard, life, .. } = seal.statement;
         let quorum = self.roster.committee().quorum();
-        self.known(shard.window.deployment)?.allows_seal(shard, seal.signer, quorum)?;
+        self.known(shard.window.deployment)?.allows_seal(seal, quorum)?;
 
         let is_quorum = holds.len() + 1 == quorum
             && holds.is_sorted_by(|earlier, later| earlier.signer < later.signer)

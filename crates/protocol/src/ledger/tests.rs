@@ -1,6 +1,6 @@
 use super::*;
 use crate::{
-    close::{Moves, OutageReport},
+    close::OutageReport,
     fixtures::*,
     motion::Schedule,
     receipt::{Basis, Promise, Receipt, Tally},
@@ -159,53 +159,67 @@ fn ledger_by_the_clock() -> Ledger {
     ledger
 }
 
-/// Operator `i` proposes a close `delays_s[i]` later. The first `unsealed` have not sealed.
-fn move_close(ledger: &Ledger, delays_s: &[u32], unsealed: u8) -> Entry {
-    let shard = FIRST.shard(0);
-    let close = ledger.deployments()[0].close_of(FIRST);
+/// Operator `i` proposes a close `delays_s[i]` later.
+fn move_close(ledger: &Ledger, shard: Shard, delays_s: &[u32]) -> Entry {
+    let close = ledger.deployments()[0].close_of(shard);
     let mut reports = Vec::new();
     for (signer, delay_s) in (0..).zip(delays_s) {
-        let proposed = close + *delay_s * SECOND;
-        let report = OutageReport { shard, close, proposed, has_sealed: signer >= unsealed };
+        let report = OutageReport { shard, close, proposed: close + *delay_s * SECOND };
         reports.push(sign(ledger, OperatorId(signer), report));
     }
     Entry::MoveClose(MoveClose { shard, reports })
 }
 
 #[test]
-fn a_move_takes_five_reports_three_of_them_unsealed_and_no_seal_in_the_log() {
+fn a_move_takes_three_reports_that_agree_and_no_seal_in_the_log() {
     let mut ledger = ledger_by_the_clock();
-    assert!(ledger.allows(&move_close(&ledger, &[9; 4], 4)).is_err());
-    assert!(ledger.allows(&move_close(&ledger, &[9; 5], 2)).is_err());
-    assert!(ledger.allows(&move_close(&ledger, &[0; 5], 5)).is_err());
-    let sufficient = move_close(&ledger, &[9; 5], 3);
+    let shard = FIRST.shard(0);
+    for delays_s in [&[9, 9][..], &[0, 0, 0], &[9, 15, 15], &[1, 1, 9]] {
+        assert!(ledger.allows(&move_close(&ledger, shard, delays_s)).is_err(), "{delays_s:?}");
+    }
+    let sufficient = move_close(&ledger, shard, &[9; 3]);
     assert_eq!(ledger.allows(&sufficient), Ok(()));
-    seal(&mut ledger, FIRST.shard(0), 6..7);
+    seal(&mut ledger, shard, 6..7);
     assert!(ledger.allows(&sufficient).is_err());
 }
 
 #[test]
-fn reports_serve_once_and_a_close_moves_three_times_to_their_median() {
+fn reports_serve_once_and_move_the_close_to_the_latest_proposal() {
     let mut ledger = ledger_by_the_clock();
-    for _ in 0..3 {
-        let entry = move_close(&ledger, &[9_999, 9_999, 7, 8, 9], 5);
+    for _ in 0..5 {
+        let entry = move_close(&ledger, FIRST.shard(0), &[4, 9, 4]);
         assert_eq!(ledger.apply(&entry), Ok(()));
         assert!(ledger.apply(&entry).is_err());
     }
-    assert!(ledger.apply(&move_close(&ledger, &[9; 5], 5)).is_err());
-    assert_eq!(ledger.deployments()[0].close_of(FIRST), CLOSE + 27 * SECOND);
+    assert_eq!(ledger.deployments()[0].close_of(FIRST.shard(0)), CLOSE + 45 * SECOND);
+}
+
+#[test]
+fn a_move_voids_earlier_seals_for_good_in_its_window_and_the_next() {
+    let mut ledger = ledger_by_the_clock();
+    let shards = [FIRST.shard(0), FIRST.next(1).shard(0)];
+    let early = shards.map(|shard| Entry::Seal(crate::fixtures::held_seal(&ledger, shard, OperatorId(6))));
+    assert_eq!(ledger.allows(&early[1]), Err(Rejection::OutOfTurn));
+    ledger.apply(&move_close(&ledger, shards[0], &[35; 3])).unwrap();
+
+    // The move is cancelled, but the signer has given receipts in between.
+    let schedule = ledger.deployments()[0].schedule;
+    let schedule = Schedule { round: 1, close: CLOSE + schedule.period, ..schedule };
+    ledger.apply(&motion(&ledger, Change::Reschedule { deployment: 0, schedule })).unwrap();
+    assert_eq!(ledger.allows(&early[0]), Err(Rejection::Superseded));
+    seal(&mut ledger, shards[0], 0..5);
+    assert_eq!(ledger.allows(&early[1]), Err(Rejection::Superseded));
 }
 
 #[test]
 fn later_windows_close_their_least_time_apart_until_the_schedule_has_caught_up() {
     let mut ledger = ledger_by_the_clock();
-    ledger.apply(&move_close(&ledger, &[35; 5], 5)).unwrap();
+    ledger.apply(&move_close(&ledger, FIRST.shard(0), &[35; 3])).unwrap();
     for (round, expected_s) in (0..).zip([35, 45, 55, 65, 80, 100]) {
         let window = Window { round, ..FIRST };
-        assert_eq!(ledger.deployments()[0].close_of(window), CLOSE + expected_s * SECOND);
+        assert_eq!(ledger.deployments()[0].close_of(window.shard(0)), CLOSE + expected_s * SECOND);
         seal(&mut ledger, window.shard(0), 0..5);
     }
-    assert_eq!(*ledger.deployments()[0].moves(), Moves::default());
 }
 
 #[test]

@@ -8,7 +8,6 @@ use bulkhead_protocol::{
     bidder::{Calendar, Reply},
     ledger::Deployment,
 };
-use bytes::Bytes;
 use std::{collections::BTreeMap, sync::Arc};
 
 pub fn calendar(deployment: &Deployment) -> Calendar {
@@ -20,23 +19,14 @@ pub fn calendar(deployment: &Deployment) -> Calendar {
     }
 }
 
-fn announcement(deployment: &Deployment) -> Vec<Bytes> {
-    let mut frames = vec![codec::encode(&Reply::Calendar(calendar(deployment)))];
-    let moved_closes = deployment.moved_closes();
-    if !moved_closes.is_empty() {
-        frames.push(codec::encode(&Reply::ClosesMoved(moved_closes)));
-    }
-    frames
-}
-
 /// Tells a new link how things stand. It must be among the account's outlets already, so that it misses no change.
 pub(super) fn open(gateway: &Gateway, account: &Account, link: &Sender) {
     // `announce` holds this lock too, so what it sends cannot be overtaken by something older from here.
     let _accounts = gateway.accounts.lock();
-    for frame in announcement(gateway.worker.view().deployment(account.deployment)) {
-        account.charge(frame.len());
-        link.send(frame);
-    }
+    let frame =
+        codec::encode(&Reply::Calendar(calendar(gateway.worker.view().deployment(account.deployment))));
+    account.charge(frame.len());
+    link.send(frame);
 }
 
 pub(super) async fn announce(gateway: Arc<Gateway>) {
@@ -48,13 +38,11 @@ pub(super) async fn announce(gateway: Arc<Gateway>) {
             if announced.get(&deployment.id) == Some(&calendar) {
                 continue;
             }
+            let frame = codec::encode(&Reply::Calendar(calendar.clone()));
             announced.insert(deployment.id, calendar);
-            let frames = announcement(deployment);
             for account in gateway.accounts.lock().values() {
                 if account.deployment == deployment.id {
-                    for frame in &frames {
-                        account.relay(frame);
-                    }
+                    account.relay(&frame);
                 }
             }
         }

@@ -113,7 +113,7 @@ fn declared_network(engine: &Engine) -> bulkhead_joint::Network {
 async fn warm_links(live: &Live, computation: &Computation) {
     let worker = &live.post.worker;
     let warm_up_time = declared_network(&live.post.engine).warm_up_time();
-    let close_in = |view: &View| view.deployment(live.post.deployment).close_of(live.window);
+    let close_in = |view: &View| view.deployment(live.post.deployment).close_of(live.post.shard(live.window));
     loop {
         let close = close_in(&worker.view());
         let warm = async {
@@ -147,7 +147,7 @@ async fn fill_table(
     let (worker, mut closed) = (&live.post.worker, false);
     loop {
         // Sorting now saves time after the agreement, but gives way the moment there is news.
-        let close = worker.view().deployment(live.post.deployment).close_of(live.window);
+        let close = worker.view().deployment(live.post.deployment).close_of(live.post.shard(live.window));
         let is_nearly_over = closed || worker.host.now() + FINAL_STRETCH >= close;
         let mut untidy = (is_nearly_over || table.is_messy()).then_some(0);
         while let Some(from) = untidy.filter(|_| from_desk.is_empty()) {

@@ -140,9 +140,10 @@ impl Live {
             worker.host.sleep(worker.view().deployment(post.deployment).schedule.period / 2).await;
         }
         loop {
-            let close = worker.view().deployment(post.deployment).close_of(self.window);
-            let changed =
-                worker.view.until(|view| view.deployment(post.deployment).close_of(self.window) != close);
+            let close = worker.view().deployment(post.deployment).close_of(post.shard(self.window));
+            let changed = worker
+                .view
+                .until(|view| view.deployment(post.deployment).close_of(post.shard(self.window)) != close);
             let wake_desk = async {
                 worker.host.sleep_until(close).await;
                 self.backlog_is_short().await;
