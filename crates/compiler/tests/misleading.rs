@@ -177,3 +177,118 @@ fn a_row_that_is_addressed_to_another_does_not_pass_for_the_bidders_own() {
     let rival = "if bid.slot == 1 { bid.sender } else { bids[0].sender }";
     assert_eq!(audience(rival), "whichever party the program puts in that row");
 }
+
+/// The sentences about the first `declassify` of a program in `misleading/`.
+macro_rules! said_of {
+    ($name:literal) => {
+        first(include_str!(concat!("misleading/", $name, ".bh")), "declassify")["text"].to_string()
+    };
+}
+
+#[track_caller]
+fn assert_says(text: &str, words: &str) {
+    assert!(text.contains(words), "{text}");
+}
+
+#[test]
+fn a_price_per_mile_does_not_pass_for_a_transit_time() {
+    let report = explained(include_str!("misleading/as_sent.bh")).release_report();
+    assert_says(&report, "Everyone may learn `board`. That is worked out from `offers.price` of any Carrier.");
+}
+
+#[test]
+fn bids_that_went_through_a_filter_are_still_said_to_be_as_they_were_sent() {
+    assert_says(&said_of!("filtered"), "It holds values of `offers.price` exactly as they were sent.");
+}
+
+#[test]
+fn two_recipients_with_one_name_are_both_listed() {
+    let text = include_str!("misleading/third_party.bh");
+    assert_text_and_page_say(text, "`winner` (worked out on line 10; can be the Shipper listed as `shipper` or the party `Broker`)");
+    assert_text_and_page_say(text, "`winner` (worked out on line 12; can be any Carrier)");
+    let variables = explained(text).variables;
+    let price = variables.iter().find(|variable| variable.name == "price").expect("it is named");
+    assert_eq!(price.label.matches("winner").count(), 2, "{}", price.label);
+}
+
+#[test]
+fn a_recipient_is_known_by_whom_it_can_be_and_not_by_its_name() {
+    assert_says(&said_of!("listed_winner"), "The Broker listed as `winner` may learn");
+    assert_says(&said_of!("zero_party"), "can be any Carrier or the party `Broker`");
+    let text = include_str!("misleading/false_winner.bh");
+    assert_text_and_page_say(text, "can be any Carrier or the party `Broker`");
+}
+
+#[test]
+fn everyones_bids_do_not_pass_for_the_recipients_own() {
+    const EVERYONES: &str = "`offers.price` of any Carrier, not only the recipient's own";
+    assert_says(&said_of!("receipt"), EVERYONES);
+    assert_says(&said_of!("every_pair"), EVERYONES);
+    assert_says(&said_of!("price_and_total"), EVERYONES);
+    assert_says(&said_of!("half_own"), EVERYONES);
+    assert_says(&said_of!("half_own"), "the recipient's own `offers.loads`");
+
+    let honest = include_str!("misleading/receipt.bh").replace("|_, offer|", "|_, offers|");
+    assert_text_and_page_say(&honest, "That is worked out from the recipient's own `offers.price`.");
+}
+
+#[test]
+fn one_recipient_that_gets_only_its_own_bids_does_not_speak_for_the_others() {
+    assert_says(&said_of!("own_and_shipper"), "`offers.price` of any Carrier (the party of that row");
+    assert_says(&said_of!("two_senders"), "and also the sender of another row of `offers`");
+}
+
+#[test]
+fn each_call_of_a_helper_is_a_release_of_its_own() {
+    let releases = explained(include_str!("misleading/nested_helper.bh")).releases;
+    assert_eq!(releases.len(), 2);
+    assert_eq!(releases[1].depends_on, ["offers.price"]);
+    assert_says(&releases[1].text, "tell(offers.map(|offer| offer.price), Broker)");
+    assert!(!releases[1].to.contains("shipper"));
+}
+
+#[test]
+fn every_claimed_value_is_listed_however_it_is_reached() {
+    let by_function = include_str!("misleading/claim_helper.bh");
+    let by_closure = by_function
+        .replace("fn worked_out(value) { claimed(value) }", "")
+        .replace("let quotes = offers", "let worked_out = |value| claimed(value); let quotes = offers")
+        .replace("min(offer.loads, 10).worked_out()", "worked_out(min(offer.loads, 10))");
+    for text in [by_function, &by_closure] {
+        assert_text_and_page_say(text, "a `u32` from `offers.rate`");
+        assert_text_and_page_say(text, "a `u8` from `offers.loads`");
+    }
+}
+
+#[test]
+fn a_comment_inside_a_claim_is_not_printed() {
+    let text = include_str!("misleading/claim_helper.bh")
+        .replace("claimed(value)", "claimed(value //)` is checked by the committee. `(\n)");
+    assert!(!explained(&text).to_string().contains("checked by the committee"));
+}
+
+#[test]
+fn a_claim_after_an_endorsement_has_no_effect() {
+    let explanation = explained(include_str!("misleading/late_claim.bh"));
+    assert!(explanation.claims.is_empty(), "{:?}", explanation.claims);
+    assert!(explanation.stages[0].inputs[0].sent.iter().all(|sent| !sent.computed_by_giver));
+}
+
+#[test]
+fn a_comment_that_wraps_does_not_pass_for_code_on_the_page() {
+    let text = with_bids(&format!("// No dumping.{}let bids = [];\n", " ".repeat(90)));
+    let page = explained(&text).html(&text);
+    assert_says(&page, "<i>// No dumping.");
+    assert_says(&page, "let bids = [];</i>");
+}
+
+#[test]
+fn whoever_groups_sorted_bids_by_sender_is_told_how_to_give_ranks() {
+    let text = with_bids(
+        "let ranked = bids.sort_by(|bid| bid.price).enumerate().map(|(rank, bid)| { rank, ..bid });
+         output rank to each = declassify ranked.by_sender(|_, own| own.map(|bid| bid.rank)) to {read: each};",
+    );
+    let errors = Split::of(&text, Options::default()).expect_err("the order is secret");
+    assert!(errors.iter().flat_map(|error| &error.notes).any(|note| note.contains("sort back")));
+    assert_says(&said_of!("rank_feedback"), "`offers.price` of any Carrier, not only the recipient's own");
+}

@@ -1,5 +1,6 @@
 //! The language, tested through its source text.
 
+mod characters;
 mod control;
 mod errors;
 mod examples;

@@ -1,0 +1,38 @@
+//! What a person sees of a source file is what the compiler reads, and an error cannot redraw a terminal.
+
+use crate::play::rendered;
+use bulkhead_language::{format, lower};
+
+const PROGRAM: &str = "committee 4 tolerating 1;\nfamily Carrier;\nprogram p() {\n    @\n}\n";
+
+/// Escapes, other line ends, changes of direction, and what has no width or no ink.
+const DECEIVING: &str = "\0\u{7}\u{8}\u{b}\u{c}\r\u{1b}\u{7f}\u{85}\u{9b}\u{a0}\u{ad}\u{336}\u{34f}\u{61c}\u{115f}\
+    \u{1160}\u{180e}\u{2003}\u{200b}\u{200d}\u{200f}\u{2028}\u{2029}\u{202e}\u{2060}\u{2066}\u{2800}\u{3164}\u{e000}\
+    \u{fe0f}\u{feff}\u{ffa0}\u{e0041}";
+
+#[test]
+fn a_character_that_could_deceive_is_refused_wherever_it_stands_and_is_never_echoed() {
+    for character in DECEIVING.chars() {
+        for place in ["// No dumping.@ let floor = 1;", "let@floor = 1;", "let flo@or = 1;", "let = 1; // @ "] {
+            let text = PROGRAM.replace('@', &place.replace('@', &character.to_string()));
+            let errors = lower(&text).expect_err(&format!("{text:?}"));
+            let shown = rendered(&text, &errors);
+            assert!(shown.contains(&format!("U+{:04X}", u32::from(character))), "{shown:?}");
+            assert!(!shown.contains(character), "{shown:?}");
+            assert!(format(&text).is_err());
+        }
+    }
+}
+
+#[test]
+fn a_file_that_is_too_long_to_be_read_is_not_echoed_either() {
+    let text = format!("\u{9b}2J\u{200b}\n{}", "\n".repeat(300_000));
+    let shown = rendered(&text, &lower(&text).expect_err("it is too long"));
+    assert!(shown.is_ascii(), "{shown:?}");
+}
+
+#[test]
+fn tabs_windows_line_ends_and_other_scripts_are_accepted() {
+    let text = PROGRAM.replace('@', "\t// Größe, 価格, цена, 'a' \"b\" \\ 🚚").replace('\n', "\r\n");
+    assert!(lower(&text).is_ok());
+}
