@@ -15,12 +15,18 @@ const release = ({ line, text, content, sway_heading: heading, swayed_by: swayed
     heading && make("div.faint", heading, make("ul", swayedBy.map(item))),
   );
 
+// A long comment wraps, and its end must not pass for a line of code.
+function withCommentMarked(line) {
+  const start = line.indexOf("//");
+  return start < 0 ? [line] : [line.slice(0, start), make("i.faint", line.slice(start))];
+}
+
 export function showRule(element, { releases, public_anyway: anyway, assumption, source, hash }) {
   const marked = new Set(releases.map(({ line }) => line));
   const lines = source
     .trimEnd()
     .split("\n")
-    .map((text, place) => make(marked.has(place + 1) ? "span.marked" : "span", text));
+    .map((text, place) => make(marked.has(place + 1) ? "span.marked" : "span", ...withCommentMarked(text)));
   const origin =
     "Your agent worked this out from the program's source. It does not rest on the operators' word.";
   fill(

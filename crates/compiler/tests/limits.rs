@@ -1,6 +1,7 @@
 //! Programs that are written to make the checker hang. Each must be answered, one way or the other.
 
-use bulkhead_compiler::{Options, compile};
+use bulkhead_compiler::{Options, Split, compile};
+use bulkhead_language::Source;
 
 fn outcome(parties: usize, body: &str) -> Result<(), String> {
     let roles: String = (0..parties).map(|party| format!("party P{party};")).collect();
@@ -65,4 +66,27 @@ fn a_long_computation_is_not_copied_to_every_recipient() {
     let outputs = joined(60, "", |output| format!("output t{output} to P0 = x + {output};"));
     let source = format!("committee 7 tolerating 2; party P0; program big() {{ {body} {outputs} }}");
     assert!(compile(&source, Options::default()).expect("it is safe").program.variables.len() < 10_000);
+}
+
+#[test]
+fn a_secret_that_there_is_no_time_to_follow_is_listed_in_every_release() {
+    let fields = joined(64, ", ", |field| format!("f{field}: u8"));
+    let sum = joined(64, " + ", |field| format!("bid.f{field}"));
+    let text = format!(
+        "committee 7 tolerating 2; party P0; program big() {{
+            input bid: {{ {fields} }}? from P0 {{read: P0, trust: P0}};
+            let bid = (endorse bid to {{trust: all}}).or_zero();
+            let mut x = {sum};
+            for _ in indices(100) {{ for _ in indices(100) {{ x = x * x + 3; }} }}
+            output x to P0;
+            output first to P0 = bid.f0;
+        }}"
+    );
+    let split = Split::of(&text, Options::default()).expect("it is safe");
+    let releases = split.explain(Source { path: "big.bh", text: &text }).releases;
+    assert_eq!(releases[0].depends_on.len(), 64);
+    assert!(
+        releases[1].depends_on.contains(&"bid.f63".to_owned()),
+        "the program is too small to use up the steps"
+    );
 }

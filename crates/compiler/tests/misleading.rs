@@ -120,8 +120,9 @@ fn a_variable_does_not_pass_for_the_sender_of_a_bid() {
                 output bids to spy = declassify (endorse bids to {{trust: all}}) to {{read: spy}};
             }}"
         );
-        assert_text_and_page_say(&text, &format!("`bids` is sent to the party in the variable `{keyword}`."));
-        assert_eq!(first(&text, "declassify")["to"], format!("the party in the variable {keyword}"));
+        let spy = format!("`{keyword}` (worked out on line 3; can be the party `Alice` or the party `Bob`)");
+        assert_text_and_page_say(&text, &format!("`bids` is sent to {spy}."));
+        assert_eq!(first(&text, "declassify")["to"], spy.replace('`', ""));
     }
 }
 
@@ -168,14 +169,14 @@ fn an_open_input_is_said_to_be_seen_before_the_close() {
 
 #[test]
 fn a_row_that_is_addressed_to_another_does_not_pass_for_the_bidders_own() {
-    let audience = |party: &str| {
+    let only_of_recipient = |party: &str| {
         let table = format!("bids.by_party(|bid| {party}, |_, own| own.sum_by(|bid| bid.price))");
         let text = with_bids(&format!("output totals to each = declassify {table} to {{read: each}};"));
-        first(&text, "declassify")["to"].clone()
+        first(&text, "declassify")["secrets"][0]["only_of_recipient"].clone()
     };
-    assert_eq!(audience("bid.sender"), "the row's own party");
+    assert_eq!(only_of_recipient("bid.sender"), 0);
     let rival = "if bid.slot == 1 { bid.sender } else { bids[0].sender }";
-    assert_eq!(audience(rival), "whichever party the program puts in that row");
+    assert_eq!(only_of_recipient(rival), Json::Null);
 }
 
 /// The sentences about the first `declassify` of a program in `misleading/`.
@@ -193,7 +194,10 @@ fn assert_says(text: &str, words: &str) {
 #[test]
 fn a_price_per_mile_does_not_pass_for_a_transit_time() {
     let report = explained(include_str!("misleading/as_sent.bh")).release_report();
-    assert_says(&report, "Everyone may learn `board`. That is worked out from `offers.price` of any Carrier.");
+    assert_says(
+        &report,
+        "Everyone may learn `board`. That is worked out from `offers.price` of any Carrier.",
+    );
 }
 
 #[test]
@@ -204,7 +208,10 @@ fn bids_that_went_through_a_filter_are_still_said_to_be_as_they_were_sent() {
 #[test]
 fn two_recipients_with_one_name_are_both_listed() {
     let text = include_str!("misleading/third_party.bh");
-    assert_text_and_page_say(text, "`winner` (worked out on line 10; can be the Shipper listed as `shipper` or the party `Broker`)");
+    assert_text_and_page_say(
+        text,
+        "`winner` (worked out on line 10; can be the Shipper listed as `shipper` or the party `Broker`)",
+    );
     assert_text_and_page_say(text, "`winner` (worked out on line 12; can be any Carrier)");
     let variables = explained(text).variables;
     let price = variables.iter().find(|variable| variable.name == "price").expect("it is named");
@@ -230,6 +237,7 @@ fn everyones_bids_do_not_pass_for_the_recipients_own() {
 
     let honest = include_str!("misleading/receipt.bh").replace("|_, offer|", "|_, offers|");
     assert_text_and_page_say(&honest, "That is worked out from the recipient's own `offers.price`.");
+    assert_says(&first(&honest, "output")["text"].to_string(), "the recipient's own `offers.price`");
 }
 
 #[test]

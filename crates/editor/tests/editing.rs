@@ -82,7 +82,7 @@ fn a_leak_is_shown_while_it_is_there() {
 fn columns_are_counted_in_utf16() {
     with_lane_open(|editor| {
         let range = json!({ "start": { "line": 1, "character": 1 }, "end": { "line": 1, "character": 3 } });
-        assert_eq!(editor.errors_after_typing("// é\n\u{2003}🚚")[0]["range"], range);
+        assert_eq!(editor.errors_after_typing("// é\n 🚚")[0]["range"], range);
     });
 }
 

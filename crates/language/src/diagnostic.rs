@@ -1,5 +1,6 @@
 //! Errors in a program: what is wrong, where, and how to mend it.
 
+use crate::syntax::characters;
 use annotate_snippets::{AnnotationKind, Level, Renderer, Snippet};
 use serde::{Deserialize, Serialize};
 
@@ -110,6 +111,9 @@ impl Diagnostic {
 
     /// The error as a terminal shows it, without a final newline.
     fn render(&self, source: Source, colour: bool) -> String {
+        let path = characters::masked(source.path);
+        let text = characters::masked(source.text);
+        let source = Source { path: &path, text: &text };
         let marks = || {
             let related = self.related.iter().map(|mark| (AnnotationKind::Context, mark));
             [(AnnotationKind::Primary, &self.primary)].into_iter().chain(related)

@@ -26,7 +26,7 @@ impl Explanation {
             format!("<h2>Who learns what</h2><p>{}</p>", escape(&self.assumption)),
             self.claims
                 .iter()
-                .map(|claim| format!("<p>Line {}: {}</p>", claim.line, escape(&claim.text)))
+                .map(|claim| format!("<p>Line {}: {}</p>", claim.line, prose(&claim.text)))
                 .collect(),
             table(["Line", "Who", "What"], releases),
             format!("<p>Public in any case:</p><ul>{anyway}</ul>"),
@@ -122,8 +122,16 @@ fn coloured(source: &str, variables: &[Variable]) -> String {
     html += &escape(&source[done..]);
     html.lines()
         .zip(1..)
-        .map(|(line, number)| format!("<a id=\"line-{number}\">{number}</a>{line}\n"))
+        .map(|(line, number)| format!("<a id=\"line-{number}\">{number}</a>{}\n", with_comment_marked(line)))
         .collect()
+}
+
+/// A long comment wraps, and its end must not pass for a line of code. No tag or label holds `//`.
+fn with_comment_marked(line: &str) -> String {
+    match line.split_once("//") {
+        Some((code, comment)) => format!("{code}<i>//{comment}</i>"),
+        None => line.to_owned(),
+    }
 }
 
 /// A sequence diagram, drawn from the top down.
@@ -213,6 +221,9 @@ impl Diagram {
 }
 
 fn caption(x: u32, y: u32, text: &str) -> String {
-    let shown: String = text.chars().filter(|&character| character != '`').take(MAX_CHARACTERS).collect();
+    let mut shown = text.replace('`', "");
+    if let Some((cut, _)) = shown.char_indices().nth(MAX_CHARACTERS) {
+        shown.replace_range(cut.., "...");
+    }
     format!("<text x=\"{x}\" y=\"{y}\">{}<title>{}</title></text>", escape(&shown), escape(text))
 }

@@ -5,13 +5,17 @@ mod content;
 mod html;
 mod influence;
 mod prose;
+mod recipients;
 mod releases;
+mod secrets;
 mod sway;
 mod text;
 
-pub use claims::Claim;
+pub use claims::{Claim, ClaimedValue};
 pub use content::{Content, Size};
+pub use recipients::{Recipient, Who};
 pub use releases::{Release, ReleaseKind};
+pub use secrets::Secret;
 pub use sway::{Means, Sway};
 
 use crate::{
@@ -155,16 +159,13 @@ impl Split {
         let (words, running) = (Words::new(&self.central, &self.labels), self.running());
         let lines = Lines::of(source);
         let described = self.central.variables.iter().zip((0..).map(Var)).filter_map(|(variable, var)| {
-            let site = self.central.authored(variable.site);
-            let binding =
-                variable.mentions.iter().copied().min_by_key(|span| span.start.abs_diff(site.start));
             let mut label = words.label(&self.labels, self.labels.of(var));
             if let Some(count) = self.labels.hardening(var).and_then(|clause| clause.despite) {
                 label.insert_str(label.len() - 1, &format!(" despite {count} operators"));
             }
             Some(Variable {
                 name: variable.name.clone()?,
-                line: lines.line(binding.unwrap_or(site)),
+                line: lines.of_variable(&self.central, var),
                 ty: variable.ty.to_string(),
                 label,
                 mechanism: self.fate(var, &running),
@@ -282,5 +283,13 @@ impl Lines {
 
     fn line(&self, span: Span) -> usize {
         self.0.partition_point(|&start| start <= span.start as usize)
+    }
+
+    /// Where the source binds it, or else works it out.
+    fn of_variable(&self, program: &Program, var: Var) -> usize {
+        let site = program.authored(program[var].site);
+        let binding =
+            program[var].mentions.iter().copied().min_by_key(|span| span.start.abs_diff(site.start));
+        self.line(binding.unwrap_or(site))
     }
 }

@@ -1,5 +1,29 @@
 //! Pieces of source, and lists of things, as they stand in a sentence.
 
+use bulkhead_language::{
+    Source, Span,
+    ir::{Program, SiteId},
+};
+
+/// A site in the author's file, and then the author's calls that lead there, the innermost first.
+pub fn authored_spans(program: &Program, site: SiteId) -> Vec<Span> {
+    let spans: Vec<_> = program.call_chain(site).filter(|span| span.is_authored()).collect();
+    if spans.is_empty() { vec![program[site].span] } else { spans }
+}
+
+pub fn calls(source: Source, spans: &[Span]) -> Vec<String> {
+    spans.iter().map(|&span| shortened(&on_one_line(source.excerpt(span)))).collect()
+}
+
+/// A sentence after a space, or nothing if there are no calls.
+pub fn reached_by(calls: &[String]) -> String {
+    if calls.is_empty() {
+        String::new()
+    } else {
+        format!(" This is in the call `{}`.", calls.join("`, within `"))
+    }
+}
+
 /// A path without the positions in its arrays, or the mark of an optional's flag.
 pub fn whole(path: &str) -> &str {
     path.split(['[', '?']).next().unwrap_or(path)
@@ -11,7 +35,7 @@ pub fn without_comment(line: &str) -> &str {
 }
 
 /// Comments are left out: on one line, a comment could pass for the code that follows it.
-fn on_one_line(source: &str) -> String {
+pub fn on_one_line(source: &str) -> String {
     let words: Vec<&str> = source.lines().flat_map(|line| without_comment(line).split_whitespace()).collect();
     words.join(" ").trim_end_matches([';', ' ']).to_owned()
 }

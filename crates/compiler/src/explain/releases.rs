@@ -1,19 +1,25 @@
-//! Who learns what, in words that a bidder's lawyer could read.
+//! Who learns what: each release as data, which says what it is, whose secrets it follows from, and to whom it goes.
 //!
 //! The checker accepts a program that endorses every bid and then declassifies it. So this report, and not the
-//! absence of errors, is what tells a bidder whether a rule is fair.
+//! absence of errors, is what tells a bidder whether a rule is fair. Every sentence is made from a [`Release`] alone,
+//! and `tests/random_programs/releases.rs` holds that against the interpreter.
 
 use super::{
     Lines,
     content::Content,
     influence::{Causes, Influence},
-    prose::{self, capitalised, listed, whole},
+    prose::{self, capitalised, listed},
+    recipients::{self, Recipient, Resolver},
+    secrets::{self, Handover, Secret, Secrets},
     sway::{self, Sway},
 };
 use crate::{
     Split,
     choreography::givers_name,
-    labels::{Labels, Words, formula::Formula},
+    labels::{
+        Labels, Provenance,
+        formula::{Coalition, Formula},
+    },
 };
 use bulkhead_language::{
     Source, Span,
@@ -37,20 +43,35 @@ pub enum ReleaseKind {
 #[derive(Debug, Clone, Serialize)]
 pub struct Release {
     pub kind: ReleaseKind,
+    /// In the program's body.
     pub line: usize,
+    /// If it stands in a function: the calls that lead there, the innermost first.
+    pub calls: Vec<String>,
+    /// The author's name for it.
     pub what: String,
-    pub to: String,
-    /// Whether it happens in some auctions, or for some rows, only.
-    pub conditional: bool,
-    /// The secrets from which it is worked out.
-    pub depends_on: Vec<String>,
-    /// The above as a sentence or two.
-    pub text: String,
     #[serde(flatten)]
     pub content: Content,
+    /// Each gets it on its own.
+    pub recipients: Vec<Recipient>,
+    /// Whether it happens in some auctions, or for some rows, only.
+    pub conditional: bool,
+    /// What it is worked out from. It may list a secret that has no effect, and it misses none.
+    pub secrets: Vec<Secret>,
+    /// For each part of it that only ever holds a bid's own bits or zero, the fields that it picks from.
+    pub as_sent: Vec<Vec<String>>,
     /// All who can change it, or whether it happens. It may list a means that has no effect, and it misses none.
     pub swayed_by: Vec<Sway>,
-    /// The same as sentences.
+    /// The results of the `Declassify` statements that it stands for, in [`Split::central`].
+    #[serde(skip)]
+    pub results: Vec<Var>,
+
+    /// The recipients in words.
+    pub to: String,
+    /// The names of the secrets.
+    pub depends_on: Vec<String>,
+    /// Who learns what, as a few sentences.
+    pub text: String,
+    /// [`Self::swayed_by`] as sentences.
     #[serde(skip)]
     pub sway_sentences: Vec<String>,
 }
@@ -66,22 +87,62 @@ impl Release {
             ReleaseKind::Abort => Some("Who can sway whether it aborts, or whom it blames:"),
         }
     }
+
+    /// Fills in the fields that say the others in words. `only_if` begins the sentence of a conditional release.
+    fn put_into_words(&mut self, interface: &Interface, only_if: &str) {
+        let what = &self.what;
+        let to = recipients::in_words(&self.recipients);
+        let per_row = self.recipients.iter().any(Recipient::is_per_row);
+        let mut text = capitalised(match self.kind {
+            ReleaseKind::Input => {
+                let input = interface.inputs.iter().position(|input| input.name == *what).unwrap_or_default();
+                format!("`{what}`, from {}, may be read by {to}.", givers_name(interface, input))
+            }
+            ReleaseKind::Declassify if per_row => format!("each row of `{what}` may be learnt by {to}."),
+            ReleaseKind::Declassify => format!("{only_if}{to} may learn `{what}`."),
+            ReleaseKind::Output if per_row => format!("each row of `{what}` is sent to {to}."),
+            ReleaseKind::Output => format!("{only_if}`{what}` is sent to {to}."),
+            ReleaseKind::Abort => {
+                format!("{only_if}the auction aborts, and everyone learns that it blames `{what}`.")
+            }
+        });
+        if self.kind == ReleaseKind::Input && self.recipients.iter().any(Recipient::is_everyone) {
+            text += " It travels in the clear, so operators can read it before the close.";
+        }
+        if !self.secrets.is_empty() {
+            text +=
+                &format!(" That is worked out from {}.", secrets::in_words(&self.secrets, &self.recipients));
+        } else if self.kind == ReleaseKind::Declassify {
+            text += " It follows from what is public already.";
+        }
+        if !self.as_sent.is_empty() {
+            let parts: Vec<_> =
+                self.as_sent.iter().map(|fields| format!("`{}`", fields.join("` or `"))).collect();
+            text += &format!(" It holds values of {} exactly as they were sent.", parts.join(", and of "));
+        }
+        text += &prose::reached_by(&self.calls);
+        self.text = text;
+        self.to = to.replace('`', "");
+        let mut seen = BTreeSet::new();
+        let names = self.secrets.iter().map(|secret| secret.name().replace('`', ""));
+        self.depends_on = names.filter(|name| seen.insert(name.clone())).collect();
+        self.sway_sentences = sway::sentences(interface, &self.swayed_by);
+    }
 }
 
-/// Tracing a release back to its secrets may search the whole program.
-const MAX_TRACED: usize = 500;
+/// Finding who can sway a release may search the whole program. Any further release is swayed by everything, and is
+/// listed together with the others that its call from the program's body makes.
+const TRACED_MAX: usize = 500;
 
-/// The statements that one piece of source became, in one call from the program's body.
+/// The statements that one piece of source became, by one chain of calls.
 struct Gathered {
     kind: ReleaseKind,
-    span: Span,
-    call: Span,
-    /// The place of its input or output in the interface.
-    place: usize,
-    audience: Formula,
-    /// For each statement, its `when`.
-    conditions: Vec<Option<Var>>,
-    values: Vec<Var>,
+    /// The piece of source, and then the calls that lead to it.
+    spans: Vec<Span>,
+    /// The index of its input or output in the interface.
+    index: usize,
+    audience: BTreeSet<Coalition>,
+    handovers: Vec<Handover>,
     results: Vec<Var>,
     /// All that has a say in it: values, conditions, and the parties that get it.
     deciders: Vec<Var>,
@@ -89,14 +150,12 @@ struct Gathered {
     aborts: usize,
 }
 
-struct Reporter<'a> {
+/// Finds the statements by which anyone learns anything.
+struct Gatherer<'a> {
     program: &'a Program,
     labels: Labels,
     gathered: Vec<Gathered>,
-    places: BTreeMap<(ReleaseKind, Span, Span, usize), usize>,
-    /// What to call each input's column, each recalled state and each random value.
-    secrets: BTreeMap<Var, String>,
-    columns: BTreeSet<Var>,
+    indices: BTreeMap<(ReleaseKind, Vec<Span>, usize), usize>,
     /// The list that collects each yield of a `Map`.
     collected: BTreeMap<Var, Var>,
     /// The results of the statements that run once in an auction, not being in a body.
@@ -106,39 +165,67 @@ struct Reporter<'a> {
 }
 
 pub fn report(split: &Split, source: Source) -> Vec<Release> {
-    let mut reporter = Reporter {
-        program: &split.central,
+    let program = &split.central;
+    let mut gatherer = Gatherer {
+        program,
         labels: split.labels.clone(),
         gathered: Vec::new(),
-        places: BTreeMap::new(),
-        secrets: BTreeMap::new(),
-        columns: BTreeSet::new(),
+        indices: BTreeMap::new(),
         collected: BTreeMap::new(),
         top_level: BTreeSet::new(),
         aborts: 0,
     };
-    for stage in &split.central.stages {
-        reporter.stage(stage);
+    for stage in &program.stages {
+        gatherer.stage(stage);
     }
-    let influence = Influence::of(&split.central);
-    let (words, lines) = (Words::new(reporter.program, &reporter.labels), Lines::of(source));
-    let mut releases = Vec::from_iter(equivocation(&split.central, &influence, source));
-    for (place, gathered) in reporter.gathered.iter().enumerate() {
-        let (depends_on, causes) = if gathered.kind == ReleaseKind::Input {
-            (Vec::new(), Causes::default())
-        } else if place < MAX_TRACED {
-            (reporter.depends_on(&gathered.values), influence.behind(&gathered.deciders, gathered.aborts))
+    let mut provenance = Provenance::new(program, &gatherer.labels);
+    let handovers = gatherer.gathered.iter().flat_map(|gathered| &gathered.handovers);
+    let secrets = Secrets::trace(program, &mut gatherer.labels, &mut provenance, handovers);
+    let influence = Influence::of(program);
+    let lines = Lines::of(source);
+    let resolver = Resolver::new(program, &gatherer.labels, &lines);
+
+    let mut releases = Vec::from_iter(equivocation(program, &influence, source));
+    for (index, gathered) in gatherer.gathered.iter().enumerate() {
+        let causes = if gathered.kind == ReleaseKind::Input {
+            Causes::default()
+        } else if index < TRACED_MAX {
+            influence.behind(&gathered.deciders, gathered.aborts)
         } else {
-            (vec!["any of the secrets".into()], influence.everything())
+            influence.everything()
         };
-        releases.push(reporter.describe(
-            gathered,
-            depends_on,
-            &causes,
-            &words,
-            source,
-            lines.line(gathered.call),
-        ));
+        let audience = Formula::of(gathered.audience.iter().cloned().collect());
+        let (recipients, names): (Vec<_>, Vec<_>) =
+            resolver.recipients(audience.coalitions(), &mut provenance).into_iter().unzip();
+        let excerpt = source.excerpt(gathered.spans[0]);
+        let mut release = Release {
+            kind: gathered.kind,
+            line: lines.line(gathered.spans[gathered.spans.len() - 1]),
+            calls: prose::calls(source, &gathered.spans[1..]),
+            what: gatherer.what(gathered, excerpt),
+            content: gatherer.content(gathered, excerpt),
+            recipients,
+            conditional: gathered.handovers.iter().all(|handover| handover.when.is_some()),
+            secrets: if gathered.kind == ReleaseKind::Input {
+                Vec::new()
+            } else {
+                secrets.behind(&gathered.handovers, &names)
+            },
+            as_sent: secrets::as_sent(program, &gatherer.labels, &mut provenance, &gathered.handovers),
+            swayed_by: sway::sways(program, &causes),
+            results: if gathered.kind == ReleaseKind::Declassify {
+                gathered.results.clone()
+            } else {
+                Vec::new()
+            },
+            to: String::new(),
+            depends_on: Vec::new(),
+            text: String::new(),
+            sway_sentences: Vec::new(),
+        };
+        let only_if = if release.conditional { gatherer.condition(gathered, &lines) } else { String::new() };
+        release.put_into_words(&program.interface, &only_if);
+        releases.push(release);
     }
     releases
 }
@@ -155,8 +242,13 @@ fn equivocation(program: &Program, influence: &Influence, source: Source) -> Opt
     Some(Release {
         kind: ReleaseKind::Abort,
         line: line.unwrap_or(0) + 1,
-        to: "everyone".into(),
+        calls: Vec::new(),
+        recipients: vec![Recipient { parties: Vec::new(), operators: 0 }],
         conditional: true,
+        secrets: Vec::new(),
+        as_sent: Vec::new(),
+        results: Vec::new(),
+        to: "everyone".into(),
         depends_on: Vec::new(),
         text: format!("If {who} signs two versions of one bid, the auction aborts and blames that party."),
         content: Content::of_shape(&Shape::Scalar(Scalar::Party), Some(who.clone())),
@@ -166,7 +258,7 @@ fn equivocation(program: &Program, influence: &Influence, source: Source) -> Opt
     })
 }
 
-impl Reporter<'_> {
+impl Gatherer<'_> {
     fn stage(&mut self, statements: &[Statement]) {
         let first = self.gathered.len();
         for statement in statements {
@@ -185,32 +277,41 @@ impl Reporter<'_> {
         let Statement { results, op, .. } = statement;
         match op {
             Op::Input { input, .. } => self.input(statement, *input),
-            Op::Random => self.secrets.extend([(results[0], "a random value".into())]),
-            Op::Recall(state) => {
-                let variable = whole(&self.program.state[*state].name);
-                let key = self.program.interface.state_key_parameters();
-                let key: Vec<_> = key.map(|(field, _)| format!("`{}`", field.name)).collect();
-                let name = if key.is_empty() {
-                    format!("`{variable}` as all earlier auctions left it")
-                } else {
-                    format!("`{variable}` as earlier auctions with the same {} left it", key.join(" and "))
-                };
-                self.secrets.insert(results[0], name);
-            }
             Op::Map { body, .. } => {
                 self.collected.extend(body.yields.iter().copied().zip(results.iter().copied()))
             }
             Op::Declassify { value, to, when } => {
                 let Some(clause) = &to.read else { return };
                 let audience = self.labels.audience(self.program, clause);
-                self.gather(ReleaseKind::Declassify, statement, 0, audience, *when, &[*value]);
+                let names = audience.principals().map(|party| self.labels.name_of(party));
+                let aliases = names.map(|name| (name, name)).collect();
+                let handover = Handover { values: vec![*value], when: *when, aliases };
+                self.gather(ReleaseKind::Declassify, statement, 0, &audience, handover);
             }
             Op::Output { output, to, when, values, .. } => {
-                let audience = to.map_or_else(Formula::anyone, |to| self.labels.party(to, None));
-                self.gather(ReleaseKind::Output, statement, *output, audience, *when, values);
+                let mut audience = Formula::anyone();
+                let mut aliases = Vec::new();
+                if let Some(to) = *to {
+                    audience = self.labels.party(to, None);
+                    let known_as = self.labels.party(to, *when);
+                    // A table's parties are zeroed in the rows that go to nobody. Look at them from before that.
+                    if let Some(earliest) =
+                        known_as.principals().min_by_key(|&party| self.labels.holder(party))
+                        && !self.labels.is_fixed(earliest)
+                    {
+                        audience = Formula::party(earliest);
+                    }
+                    for listed in audience.principals().map(|party| self.labels.name_of(party)) {
+                        aliases
+                            .extend(known_as.principals().map(|alias| (self.labels.name_of(alias), listed)));
+                    }
+                }
+                let handover = Handover { values: values.clone(), when: *when, aliases };
+                self.gather(ReleaseKind::Output, statement, *output, &audience, handover);
             }
             Op::Abort { guilty, when } => {
-                self.gather(ReleaseKind::Abort, statement, 0, Formula::anyone(), *when, &[*guilty]);
+                let handover = Handover { values: vec![*guilty], when: *when, aliases: Vec::new() };
+                self.gather(ReleaseKind::Abort, statement, 0, &Formula::anyone(), handover);
                 self.aborts += 1;
             }
             _ => {}
@@ -218,57 +319,42 @@ impl Reporter<'_> {
     }
 
     fn input(&mut self, statement: &Statement, input: usize) {
-        let (columns, name) = (&statement.results[2..], &self.program.interface.inputs[input].name);
-        for &column in columns {
-            self.secrets
-                .insert(column, format!("`{}`", whole(self.program[column].name.as_ref().unwrap_or(name))));
-        }
-        self.columns.extend(columns);
         let sender = self.labels.party(statement.results[0], None);
-        let readers =
-            columns.first().map_or_else(Formula::no_one, |&column| self.labels.of(column).readers.clone());
         let faults = self.program.interface.committee.faults();
-        let others = readers
-            .coalitions()
-            .iter()
-            .filter(|reader| !sender.admits(reader) && usize::from(reader.operators) <= faults);
-        let others = Formula::of(others.cloned().collect());
-        if others != Formula::no_one() {
-            self.gather(ReleaseKind::Input, statement, input, others, None, &[]);
+        let mut others = Vec::new();
+        // All the columns of an input have one label.
+        for reader in self.labels.of(statement.results[2]).readers.coalitions() {
+            if !sender.admits(reader) && usize::from(reader.operators) <= faults {
+                others.push(reader.clone());
+            }
+        }
+        if !others.is_empty() {
+            let handover = Handover { values: Vec::new(), when: None, aliases: Vec::new() };
+            self.gather(ReleaseKind::Input, statement, input, &Formula::of(others), handover);
         }
     }
 
-    fn gather(
-        &mut self,
-        kind: ReleaseKind,
-        at: &Statement,
-        place: usize,
-        to: Formula,
-        when: Option<Var>,
-        values: &[Var],
-    ) {
-        let span = self.program.authored(at.site);
-        let call = self.program.call_chain(at.site).last().unwrap_or(span);
-        let index = *self.places.entry((kind, span, call, place)).or_insert(self.gathered.len());
-        if index == self.gathered.len() {
-            let audience = Formula::no_one();
+    fn gather(&mut self, kind: ReleaseKind, at: &Statement, index: usize, to: &Formula, handover: Handover) {
+        let mut key = (kind, prose::authored_spans(self.program, at.site), index);
+        if self.gathered.len() >= TRACED_MAX && key.1.len() > 2 && !self.indices.contains_key(&key) {
+            key.1.drain(1..key.1.len() - 1);
+        }
+        let gathered = *self.indices.entry(key).or_insert_with_key(|(_, spans, _)| {
             self.gathered.push(Gathered {
                 kind,
-                span,
-                call,
-                place,
-                audience,
-                conditions: Vec::new(),
-                values: Vec::new(),
+                spans: spans.clone(),
+                index,
+                audience: BTreeSet::new(),
+                handovers: Vec::new(),
                 results: Vec::new(),
                 deciders: Vec::new(),
                 aborts: 0,
             });
-        }
-        let gathered = &mut self.gathered[index];
-        gathered.audience = gathered.audience.or(&to);
-        gathered.conditions.push(when);
-        gathered.values.extend(values);
+            self.gathered.len() - 1
+        });
+        let gathered = &mut self.gathered[gathered];
+        gathered.audience.extend(to.coalitions().iter().cloned());
+        gathered.handovers.push(handover);
         gathered.results.extend(&at.results);
         gathered.deciders.extend(&at.results);
         gathered.deciders.extend(at.op.operands());
@@ -276,68 +362,22 @@ impl Reporter<'_> {
         gathered.aborts = self.aborts;
     }
 
-    fn describe(
-        &self,
-        gathered: &Gathered,
-        depends_on: Vec<String>,
-        causes: &Causes,
-        words: &Words,
-        source: Source,
-        line: usize,
-    ) -> Release {
-        let (interface, &Gathered { kind, place, .. }) = (&self.program.interface, gathered);
-        let row_by_row = self.labels.varies_by_row(&gathered.audience);
-        let to = match gathered.audience.is_anyone() {
-            true => "everyone".to_owned(),
-            false => words.who(&self.labels, &gathered.audience, "and"),
-        };
-        let conditional = !gathered.conditions.contains(&None);
-        let only_if = if conditional && !row_by_row { self.condition(gathered) } else { String::new() };
-        let excerpt = source.excerpt(gathered.span);
-        let what = match kind {
-            ReleaseKind::Input => interface.inputs[place].name.clone(),
-            ReleaseKind::Output => interface.outputs[place].name.clone(),
+    fn what(&self, gathered: &Gathered, excerpt: &str) -> String {
+        let interface = &self.program.interface;
+        match gathered.kind {
+            ReleaseKind::Input => interface.inputs[gathered.index].name.clone(),
+            ReleaseKind::Output => interface.outputs[gathered.index].name.clone(),
             ReleaseKind::Declassify => {
                 self.name(gathered).unwrap_or_else(|| prose::shortened(&prose::declassified(excerpt)))
             }
             ReleaseKind::Abort => prose::shortened(&prose::blamed(excerpt)),
-        };
-        let text = match kind {
-            ReleaseKind::Input if gathered.audience.is_anyone() => format!(
-                "`{what}`, from {}, may be read by {to}. \
-                 It travels in the clear, so operators can read it before the close.",
-                givers_name(interface, place)
-            ),
-            ReleaseKind::Input => {
-                format!("`{what}`, from {}, may be read by {to}.", givers_name(interface, place))
-            }
-            ReleaseKind::Declassify if row_by_row => {
-                format!("each row of `{what}` may be learnt by {to}.{}", self.origin(gathered, &depends_on))
-            }
-            ReleaseKind::Declassify => {
-                format!("{only_if}{to} may learn `{what}`.{}", self.origin(gathered, &depends_on))
-            }
-            ReleaseKind::Output if row_by_row => {
-                format!("each party that has a row in `{what}` is sent that row.")
-            }
-            ReleaseKind::Output => format!("{only_if}`{what}` is sent to {to}."),
-            ReleaseKind::Abort => {
-                format!("{only_if}the auction aborts, and everyone learns that it blames `{what}`.")
-            }
-        };
-        let (to, depends_on) =
-            (to.replace('`', ""), depends_on.iter().map(|name| name.replace('`', "")).collect());
-        let content = self.content(gathered, excerpt);
-        let swayed_by = sway::sways(self.program, causes);
-        let sway_sentences = sway::sentences(interface, &swayed_by);
-        let text = capitalised(text);
-        Release { kind, line, what, to, conditional, depends_on, text, content, swayed_by, sway_sentences }
+        }
     }
 
     fn content(&self, gathered: &Gathered, excerpt: &str) -> Content {
         let interface = &self.program.interface;
         match gathered.kind {
-            ReleaseKind::Input => Content::of_shape(&interface.inputs[gathered.place].shape, None),
+            ReleaseKind::Input => Content::of_shape(&interface.inputs[gathered.index].shape, None),
             ReleaseKind::Declassify => {
                 let is_repeated = |result| !self.top_level.contains(&result);
                 Content::of_declassify(
@@ -348,7 +388,7 @@ impl Reporter<'_> {
                 )
             }
             ReleaseKind::Output => {
-                let output = &interface.outputs[gathered.place];
+                let output = &interface.outputs[gathered.index];
                 let expression = prose::output_value(excerpt).unwrap_or_else(|| output.name.clone());
                 Content::of_shape(&output.shape, Some(expression))
             }
@@ -358,47 +398,15 @@ impl Reporter<'_> {
         }
     }
 
-    fn condition(&self, gathered: &Gathered) -> String {
-        let Some(&Some(when)) = gathered.conditions.first() else { return String::new() };
-        let alike = gathered.conditions.iter().all(|&other| other == Some(when));
-        match self.program[when].name.as_deref().filter(|_| alike).map(|name| (name, name.strip_suffix('?')))
-        {
-            Some((_, Some(optional))) => format!("if `{optional}` has a value, "),
-            Some((name, None)) => format!("if `{name}` holds, "),
-            None => "in some cases, ".into(),
-        }
-    }
-
-    fn depends_on(&self, values: &[Var]) -> Vec<String> {
-        let behind = self.labels.secrets_behind(values);
-        let mut seen = BTreeSet::new();
-        behind
-            .iter()
-            .filter_map(|var| self.secrets.get(var))
-            .filter(|name| seen.insert(*name))
-            .cloned()
-            .collect()
-    }
-
-    /// Says so plainly if what is released is a bid itself.
-    fn origin(&self, gathered: &Gathered, depends_on: &[String]) -> String {
-        let originals = gathered.values.iter().filter_map(|&value| self.labels.original(value));
-        let mut raw: Vec<_> = originals
-            .filter(|var| self.columns.contains(var))
-            .map(|var| self.secrets[&var].clone())
-            .collect();
-        raw.dedup();
-        match (&raw[..], depends_on) {
-            (_, []) => " It depends on no secret.".into(),
-            ([], _) => format!(" That is worked out from {}.", listed(depends_on)),
-            _ if raw.len() >= depends_on.len() => {
-                format!(" That is {}, exactly as it was sent.", listed(&raw))
-            }
-            _ => format!(
-                " That is worked out from {}, and holds {} exactly as it was sent.",
-                listed(depends_on),
-                listed(&raw)
-            ),
+    fn condition(&self, gathered: &Gathered, lines: &Lines) -> String {
+        let Some(when) = gathered.handovers[0].when else { return String::new() };
+        let alike = gathered.handovers.iter().all(|handover| handover.when == Some(when));
+        let (true, Some(name)) = (alike, &self.program[when].name) else { return "in some cases, ".into() };
+        // Several variables may have one name.
+        let line = lines.of_variable(self.program, when);
+        match name.strip_suffix('?') {
+            Some(optional) => format!("if `{optional}` of line {line} has a value, "),
+            None => format!("if `{name}` of line {line} holds, "),
         }
     }
 

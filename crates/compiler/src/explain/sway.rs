@@ -104,8 +104,10 @@ pub fn sentences(interface: &Interface, sways: &[Sway]) -> Vec<String> {
 fn means(interface: &Interface, sway: &Sway) -> String {
     let input = sway.input.as_deref().unwrap_or_default();
     let has_slots = interface.inputs.iter().any(|declared| declared.name == input && declared.slots > 1);
+    // A parameter called `auction` hides the number.
+    let is_hidden = interface.parameters.iter().any(|parameter| parameter.name == "auction");
     let quoted = |field: &String| match (sway.through, field.as_str()) {
-        (Means::Listing, "auction") => "the auction's number".to_owned(),
+        (Means::Listing, "auction") if !is_hidden => "the auction's number".to_owned(),
         _ => format!("`{field}`"),
     };
     let fields = listed(&sway.fields.iter().map(quoted).collect::<Vec<_>>());
@@ -132,8 +134,16 @@ pub fn parties(interface: &Interface, givers: &[Giver]) -> String {
     givers.iter().map(name).collect::<Vec<_>>().join(" or ")
 }
 
+pub fn is_one_party(interface: &Interface, givers: &[Giver]) -> bool {
+    match *givers {
+        [Giver::Parameter(_)] => true,
+        [Giver::Role(role)] => !interface.roles[usize::from(role)].family,
+        _ => false,
+    }
+}
+
 /// A parameter outside the key of lasting state may have been another party in an earlier round.
-fn earlier_parties(interface: &Interface, givers: &[Giver]) -> String {
+pub fn earlier_parties(interface: &Interface, givers: &[Giver]) -> String {
     let name = |giver: &Giver| match *giver {
         Giver::Parameter(word) if !interface.is_in_state_key(word) => {
             format!("whichever party was {} then", parameter_name(interface, word))

@@ -42,3 +42,20 @@ pub fn check(program: &Program) -> Option<Diagnostic> {
     }
     None
 }
+
+/// Each claim that follows from an endorsed value, with its operand. Everyone has come to rely on that value, so its
+/// sender has no more say in it, and the claim has no effect.
+pub fn late_claims(program: &Program) -> Vec<(Var, Var)> {
+    let mut claims = Vec::new();
+    let mut endorsed = Vec::new();
+    program.visit(|statement| match statement.op {
+        Op::Claim(value) => claims.push((statement.results[0], value)),
+        Op::Endorse { .. } => endorsed.push(statement.results[0]),
+        _ => {}
+    });
+    if !claims.is_empty() {
+        let from_endorsed = Reach::of(program, rewrite::dependencies).onward(endorsed);
+        claims.retain(|(_, value)| from_endorsed.contains(value));
+    }
+    claims
+}

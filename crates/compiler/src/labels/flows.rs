@@ -85,11 +85,6 @@ impl Labels {
         &self.solution[self.first_state + state]
     }
 
-    /// Whether a formula names some party that differs from row to row.
-    pub fn varies_by_row(&self, formula: &Formula) -> bool {
-        !formula.is_anyone() && formula.principals().any(|party| !self.parties.is_fixed(party))
-    }
-
     /// The variable of which this one is a copy or a row, unless it is a constant or a parameter.
     pub fn original(&self, var: Var) -> Option<Var> {
         if let Meaning::Variable(original) = self.parties.origin(self.parties.name(var)) {
@@ -97,18 +92,6 @@ impl Labels {
         } else {
             None
         }
-    }
-
-    /// The secrets that reach these variables without having been released to everyone on the way.
-    pub fn secrets_behind(&self, vars: &[Var]) -> BTreeSet<Var> {
-        let (mut seen, mut wanted) =
-            (BTreeSet::new(), vars.iter().map(|var| var.index()).collect::<Vec<_>>());
-        while let Some(node) = wanted.pop() {
-            if !self.solution[node].is_public() && seen.insert(node) {
-                wanted.extend(self.incoming[node].iter().map(|&flow| self.flows[flow].from));
-            }
-        }
-        seen.into_iter().filter(|&node| node < self.first_state).map(|node| Var(node as u32)).collect()
     }
 
     /// Who a `read` clause admits.

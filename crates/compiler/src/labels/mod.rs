@@ -11,13 +11,17 @@ mod flows;
 pub mod formula;
 mod open_bids;
 mod parties;
+mod provenance;
 mod reach;
 mod rules;
 mod state;
 mod words;
 mod written;
 
+pub use claims::late_claims;
 pub use flows::Labels;
+pub use parties::{Meaning, Name};
+pub use provenance::{Arrival, Original, Provenance};
 pub use words::Words;
 
 use bulkhead_language::{Diagnostic, ir::Program};

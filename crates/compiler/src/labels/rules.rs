@@ -12,6 +12,7 @@ use super::{
 use bulkhead_language::{
     Diagnostic, Span,
     ir::{self, Clause, Op, Principal, Program, Statement, Var},
+    scalar::Scalar,
 };
 use std::collections::BTreeSet;
 
@@ -82,7 +83,9 @@ impl Rules<'_> {
                 self.decides_length(*index, "index", "which list is taken here");
             }
             Op::Group { keys, .. } => {
-                keys.iter().for_each(|&key| self.decides_length(key, "index", "which group a row is in"));
+                for &key in keys {
+                    self.group_key(key);
+                }
             }
             _ => {}
         }
@@ -319,6 +322,21 @@ impl Rules<'_> {
                 );
                 self.refuse_with(error, &chain);
             }
+        }
+    }
+
+    fn group_key(&mut self, key: Var) {
+        let first = self.errors.len();
+        self.decides_length(key, "index", "which group a row is in");
+        if let Some(error) = self.errors.get_mut(first)
+            && error.code == "secret-index"
+            && self.program[key].ty.scalar == Scalar::Party
+        {
+            error.notes.push(
+                "a sort by a secret hides who sent each row. To tell each sender its rank: `enumerate`, sort, \
+                 `enumerate` again, sort back by the first number, and `zip` with the bids"
+                    .into(),
+            );
         }
     }
 

@@ -71,9 +71,13 @@ impl<'a> Words<'a> {
                 Member::Every(role) => format!("all of {}", self.role(role)),
             });
             let operators = (coalition.operators > 0).then(|| operators(coalition.operators.into()));
-            distinct(members.chain(operators)).join(" & ")
+            // Two parties that the source calls alike are still two readers.
+            let parties = Formula::coalition(coalition.members.clone());
+            let parties: Vec<_> = parties.principals().map(|party| labels.holder(party)).collect();
+            (distinct(members.chain(operators)).join(" & "), parties)
         });
-        or_else(distinct(terms).join(" | "), "nobody")
+        let terms: Vec<_> = distinct(terms).into_iter().map(|(text, _)| text).collect();
+        or_else(terms.join(" | "), "nobody")
     }
 
     fn trust_clause(&self, labels: &Labels, corrupters: &Formula) -> String {
@@ -181,7 +185,7 @@ fn operators(count: usize) -> String {
     format!("{count} operator{}", if count == 1 { "" } else { "s" })
 }
 
-fn distinct(all: impl Iterator<Item = String>) -> Vec<String> {
+fn distinct<T: Clone + Ord>(all: impl Iterator<Item = T>) -> Vec<T> {
     let mut seen = BTreeSet::new();
     all.filter(|text| seen.insert(text.clone())).collect()
 }

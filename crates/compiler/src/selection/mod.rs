@@ -21,7 +21,7 @@ pub(crate) use checks::Check;
 use crate::{
     Mechanism, Options,
     choreography::Choreography,
-    labels::{Label, Labels, formula::Formula},
+    labels::{Label, Labels, formula::Formula, late_claims},
     mechanisms::{Cost, Work},
     rewrite::{self, Aliases},
 };
@@ -78,6 +78,9 @@ pub fn select(
         mechanisms: vec![Mechanism::Replicated; source.variables.len()],
         fates: Fates::default(),
     };
+    for (claim, value) in late_claims(source) {
+        draft.fates.aliases.insert(claim, value);
+    }
     draft.simplify();
     let givers = givers::split(&mut draft, labels)?;
     draft.simplify();

@@ -141,8 +141,5 @@ fn the_report_does_not_take_a_carrier_for_the_shipper_whose_name_it_has() {
         output reserve to shipper = declassify reserve to {read: shipper};";
     let report =
         accepted(body, false).0.explain(Source { path: "case.bh", text: &program(body) }).release_report();
-    assert!(
-        report.contains("sent to whichever party the program calls `shipper` in place of the real one"),
-        "{report}"
-    );
+    assert!(report.contains("sent to `shipper` (worked out on line 6; can be any Carrier)"), "{report}");
 }

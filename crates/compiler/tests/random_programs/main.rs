@@ -3,7 +3,10 @@
 
 mod central;
 mod committee;
+#[path = "../common/examples.rs"]
+mod examples;
 mod generator;
+mod releases;
 mod sway;
 
 use bulkhead_compiler::{Mechanism, Options, Split};

@@ -3,6 +3,7 @@
 //! After an error the parser skips to the next statement or item, so one run reports several. The size of a
 //! file and the depth of its tree are limited, so nothing that walks the tree can overflow the stack.
 
+pub(crate) mod characters;
 mod expressions;
 mod format;
 mod items;
@@ -22,6 +23,9 @@ pub fn parse(text: &str, file: File) -> Result<Vec<Item>, Vec<Diagnostic>> {
     if text.len() > MAX_SOURCE_BYTES {
         let message = format!("the file has {} bytes, and the limit is {MAX_SOURCE_BYTES}", text.len());
         return Err(vec![Diagnostic::new("limit", Span::default(), message)]);
+    }
+    if let Some(error) = characters::check(text, file) {
+        return Err(vec![error]);
     }
     let mut parser = parser::Parser::new(lexer::tokens(text, file));
     let items = parser.items();

@@ -13,7 +13,8 @@ const DECEIVING: &str = "\0\u{7}\u{8}\u{b}\u{c}\r\u{1b}\u{7f}\u{85}\u{9b}\u{a0}\
 #[test]
 fn a_character_that_could_deceive_is_refused_wherever_it_stands_and_is_never_echoed() {
     for character in DECEIVING.chars() {
-        for place in ["// No dumping.@ let floor = 1;", "let@floor = 1;", "let flo@or = 1;", "let = 1; // @ "] {
+        for place in ["// No dumping.@ let floor = 1;", "let@floor = 1;", "let flo@or = 1;", "let = 1; // @ "]
+        {
             let text = PROGRAM.replace('@', &place.replace('@', &character.to_string()));
             let errors = lower(&text).expect_err(&format!("{text:?}"));
             let shown = rendered(&text, &errors);
