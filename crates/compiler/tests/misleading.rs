@@ -300,3 +300,20 @@ fn whoever_groups_sorted_bids_by_sender_is_told_how_to_give_ranks() {
     assert!(errors.iter().flat_map(|error| &error.notes).any(|note| note.contains("sort back")));
     assert_says(&said_of!("rank_feedback"), "`offers.price` of any Carrier, not only the recipient's own");
 }
+
+#[test]
+fn the_name_of_a_small_part_does_not_pass_for_the_whole_release() {
+    let text = with_bids(
+        "let publish = |value| declassify value to {read: all};
+         let anyone_bid = publish(bids.any(|bid| bid.price > 0));
+         let _ = publish(bids.map(|bid| bid.price));",
+    );
+    assert_eq!(first(&text, "declassify")["what"], "value");
+}
+
+#[test]
+fn a_reader_on_its_own_does_not_pass_for_a_member_of_a_group() {
+    let text = with_bids("let told = declassify bids to {read: Carrier & Broker | 1 operator};")
+        .replace("family Carrier;", "family Carrier; party Broker;");
+    assert_text_and_page_say(&text, "together with any Carrier, and separately any one operator may learn");
+}

@@ -279,5 +279,14 @@ pub fn each_in_words(recipients: &[Recipient], of_party: fn(&Who) -> String) -> 
 }
 
 pub fn in_words(recipients: &[Recipient]) -> String {
-    if recipients.is_empty() { "nobody".into() } else { listed(&each_in_words(recipients, Who::in_full)) }
+    let all = each_in_words(recipients, Who::in_full);
+    let has_groups = recipients.iter().any(|it| it.parties.len() + usize::from(it.operators > 0) > 1);
+    if all.is_empty() {
+        "nobody".into()
+    } else if has_groups {
+        // A plain "and" would read as one more member of a group.
+        all.join(", and separately ")
+    } else {
+        listed(&all)
+    }
 }

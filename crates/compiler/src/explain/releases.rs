@@ -238,7 +238,8 @@ fn equivocation(program: &Program, influence: &Influence, source: Source) -> Opt
     }
     let who = sway::parties(interface, &interface.equivocation_aborts);
     let swayed_by = sway::sways(program, &influence.behind(&[], 0));
-    let line = source.text.lines().position(|line| prose::without_comment(line).contains("equivocates"));
+    let declares_it = |line| prose::without_comment(line).replace(' ', "").contains("equivocates;");
+    let line = source.text.lines().position(declares_it);
     Some(Release {
         kind: ReleaseKind::Abort,
         line: line.unwrap_or(0) + 1,
@@ -410,20 +411,16 @@ impl Gatherer<'_> {
         }
     }
 
-    /// The names of the results, without their fields.
+    /// The names of the results, without their fields. `None` if one has no name: the rest must not pass for the whole.
     fn name(&self, gathered: &Gathered) -> Option<String> {
-        let names = |vars: &[Var]| {
-            let outermost =
-                |&var: &Var| std::iter::successors(Some(var), |var| self.collected.get(var).copied());
-            let paths = vars
-                .iter()
-                .filter_map(|var| outermost(var).find_map(|var| self.program[var].name.as_deref()));
-            let paths: BTreeSet<&str> = paths.collect();
-            let roots: BTreeSet<&str> =
-                paths.iter().filter_map(|path| path.split(['.', '[', '?']).next()).collect();
-            Vec::from_iter(if paths.len() == 1 { paths } else { roots }).join(", ")
-        };
-        Some(names(&gathered.results)).filter(|name| !name.is_empty())
+        let mut paths = BTreeSet::new();
+        for &result in &gathered.results {
+            let mut lists = std::iter::successors(Some(result), |var| self.collected.get(var).copied());
+            paths.insert(lists.find_map(|var| self.program[var].name.as_deref())?);
+        }
+        let roots: BTreeSet<&str> =
+            paths.iter().filter_map(|path| path.split(['.', '[', '?']).next()).collect();
+        Some(Vec::from_iter(if paths.len() == 1 { paths } else { roots }).join(", "))
     }
 }
 
