@@ -140,7 +140,7 @@ impl Machine {
         self.0.drive.set_flush_time_max(span);
     }
 
-    /// Lets another machine listen on this one's addresses. Its process goes on, and is still reached by
+    /// Lets another machine listen on this one's addresses. Its process, and any later one, is still reached by
     /// callers that are cut off from the new one and not from this.
     pub fn give_up_addresses(&self) {
         self.0.wires.give_up_addresses(self.name());

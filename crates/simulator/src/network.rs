@@ -79,6 +79,8 @@ struct State {
     listeners: BTreeMap<String, std::sync::Weak<Listening>>,
     /// Those of machines that have given up their addresses.
     displaced: Vec<(String, std::sync::Weak<Listening>)>,
+    /// The machines that have given up their addresses. Whatever they listen on later is displaced too.
+    superseded: BTreeSet<String>,
     /// How often each machine's connections have all been reset.
     resets: BTreeMap<String, u32>,
 }
@@ -92,8 +94,17 @@ struct Listening {
 impl Wires {
     pub fn new(executor: Arc<Executor>) -> Self {
         let (local_weather, cuts, dark, homes, listeners, displaced, resets) = Default::default();
-        let state =
-            State { weather: Weather::CALM, local_weather, cuts, dark, homes, listeners, displaced, resets };
+        let state = State {
+            weather: Weather::CALM,
+            local_weather,
+            cuts,
+            dark,
+            homes,
+            listeners,
+            displaced,
+            superseded: BTreeSet::new(),
+            resets,
+        };
         let distances: Distances = Box::new(|_, _| Duration::ZERO);
         Self { executor, distances: Mutex::new(distances), state: Mutex::new(state) }
     }
@@ -162,6 +173,7 @@ impl Wires {
 
     pub fn give_up_addresses(&self, machine: &str) {
         let state = &mut *self.state.lock();
+        state.superseded.insert(machine.into());
         for (address, listener) in std::mem::take(&mut state.listeners) {
             if listener.upgrade().is_some_and(|listening| *listening.port.machine == *machine) {
                 state.displaced.push((address, listener));
@@ -206,13 +218,19 @@ impl Network for Port {
                 Some(name) => format!("{name}:{}", 10_000 + self.wires.executor.serial()),
                 None => address.into(),
             };
-            if self.wires.listener(&address).is_some() {
+            let is_superseded = self.wires.state.lock().superseded.contains(&*self.machine);
+            if !is_superseded && self.wires.listener(&address).is_some() {
                 return Err(ErrorKind::AddrInUse.into());
             }
             let (arrivals, queue) = mpsc::unbounded();
             let listening = Arc::new(Listening { port: self.clone(), key: key.public().clone(), arrivals });
-            self.wires.state.lock().listeners.insert(address.clone(), Arc::downgrade(&listening));
-            self.wires.state.lock().homes.insert(address.clone(), self.machine.clone());
+            let mut state = self.wires.state.lock();
+            if is_superseded {
+                state.displaced.push((address.clone(), Arc::downgrade(&listening)));
+            } else {
+                state.listeners.insert(address.clone(), Arc::downgrade(&listening));
+                state.homes.insert(address.clone(), self.machine.clone());
+            }
             Ok(Box::new(Door { address, queue, _listening: listening }) as Box<dyn Acceptor>)
         })
     }

@@ -123,11 +123,15 @@ impl Cluster {
 
     /// Starts a process. Only a failed disk, or a successor, is a reason for it to stop.
     pub fn boot(&self, member: &Member) {
-        let machine = self.machine(member);
+        self.boot_on(self.machine(member), member);
+    }
+
+    pub(super) fn boot_on(&self, machine: Machine, member: &Member) {
+        let is_replaced = self.replacements.lock().is_replaced(&machine);
         machine.set_flush_time_max(self.scenario.flush_time_max);
         let (host, history) = (machine.boot(), self.history.clone());
         let process = match member {
-            Member::Node(node) => self.node(&host, *node),
+            Member::Node(node) => self.node(&host, *node, is_replaced),
             Member::Bidder(bidder) => self.bidder(&host, bidder.clone(), member.name()),
         };
         let may_stop = matches!(member, Member::Node(node) if self.scenario.may_stop == Some(node.operator));
@@ -144,18 +148,21 @@ impl Cluster {
         .detach();
     }
 
-    fn node(&self, host: &Host, Node { operator, worker }: Node) -> Process {
+    fn node(&self, host: &Host, Node { operator, worker }: Node, is_replaced: bool) -> Process {
         let (key, policy, cluster) =
             (self.keys[operator.index()].clone(), self.scenario.policy, self.contacts.clone());
         let identity = Identity { cluster: cluster.clone(), key: key.clone(), is_worker: worker.is_some() };
         let (interceptor, host) = Interceptor::wrap(host, identity).expect("the key is an operator's");
         let mut meddlers = match self.scenario.cheats.get(&operator) {
             Some(cheats) => cheats.iter().map(|cheat| cheat.meddler()).collect(),
+            None if is_replaced => vec![self.wiretap.on_replaced(Node { operator, worker })],
             None => vec![self.wiretap.on(Node { operator, worker }), self.closes.listener()],
         };
         meddlers.extend(self.scenario.meddlers.iter().map(|make| make()));
         interceptor.set_meddlers(meddlers);
-        self.replacements.lock().started(Node { operator, worker }, interceptor);
+        if !is_replaced {
+            self.replacements.lock().started(Node { operator, worker }, interceptor);
+        }
         let (control, listen) = (address(operator, None), address(operator, worker));
         if worker.is_some() {
             let (address, cold, grace) = (listen.clone(), policy.cold, policy.grace());

@@ -65,6 +65,17 @@ impl Cluster {
         Replaced { node, machine: old, cut_off_from }
     }
 
+    /// The old machine loses power, and its supervisor then starts the node again on the folder that it has.
+    pub fn reboot(&self, replaced: &Replaced) {
+        tracing::info!(path = "replaced-machine-rebooted", machine = replaced.machine.name());
+        self.boot_on(replaced.machine.clone(), &Member::Node(replaced.node));
+    }
+
+    /// Mends every cut around the old machine.
+    pub fn reconnect(&self, replaced: &Replaced) {
+        self.mend_both_ways(&replaced.machine, &replaced.cut_off_from);
+    }
+
     /// Splits the network for a while. The `misled` reach the replaced processes, and neither their successors
     /// nor any other node. Then the replaced processes are switched off.
     pub async fn mislead(&self, replaced: Vec<Replaced>, misled: &[Member], span: Duration) {

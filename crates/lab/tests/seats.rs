@@ -1,0 +1,148 @@
+//! A replaced node stays replaced, whichever machine restarts and however long either is away. Every promise is checked.
+#![allow(clippy::unwrap_used)]
+
+use bulkhead_harness::local::Node;
+use bulkhead_lab::simulate::{Cluster, Member, Replaced, Scenario, Staged, stage};
+use bulkhead_primitives::OperatorId;
+use bulkhead_workload::Arbitrary;
+use std::{sync::Arc, time::Duration};
+
+const LANE: &str = include_str!("../../../examples/lane.bh");
+const CONTROL: Node = Node { operator: OperatorId(0), worker: None };
+const WORKER: Node = Node { operator: OperatorId(0), worker: Some(0) };
+
+/// Runs the script, to its end, on a cluster that takes bids for about so many seconds.
+fn run(seconds: u64, script: impl AsyncFnOnce(&Cluster)) -> Staged {
+    let workload = Arbitrary { rounds: seconds / 10, auctions: 2, members: 2, ..Arbitrary::default() };
+    let mut scenario = Scenario::calm().deploying(LANE, |interface| workload.generate(interface)).unwrap();
+    Arc::get_mut(&mut scenario.exchanges[0]).unwrap().period = Duration::from_secs(10);
+    let whole_script = async |cluster: &Cluster| {
+        while cluster.bidders.lock().is_empty() {
+            pass(cluster, 1).await;
+        }
+        rejoined(cluster).await;
+        script(cluster).await;
+        tracing::info!(path = "script-ended");
+    };
+    let staged = stage(0, scenario, whole_script).unwrap();
+    assert_eq!(staged.took("script-ended"), 1);
+    staged
+}
+
+async fn pass(cluster: &Cluster, seconds: u64) {
+    cluster.world.sleep(Duration::from_secs(seconds)).await;
+}
+
+async fn rejoined(cluster: &Cluster) {
+    while !cluster.has_rejoined(OperatorId(0)).await {
+        cluster.world.sleep(Duration::from_millis(100)).await;
+    }
+}
+
+/// Replaces a node, waits for its successor, and lets the old machine reach everybody again.
+async fn replace(cluster: &Cluster, node: Node) -> Replaced {
+    let replaced = cluster.replace(node);
+    rejoined(cluster).await;
+    cluster.reconnect(&replaced);
+    replaced
+}
+
+#[test]
+fn a_replaced_machine_that_reboots_does_not_lock_its_successor_out() {
+    let staged = run(30, async |cluster| {
+        let replaced = replace(cluster, WORKER).await;
+        for _ in 0..2 {
+            cluster.reboot(&replaced);
+            pass(cluster, 8).await;
+            assert!(!replaced.machine.is_up(), "the old process runs on");
+        }
+    });
+    assert_eq!(staged.took("shard-rebuilding"), 1);
+}
+
+#[test]
+fn nor_does_it_get_its_seat_back_while_its_successor_is_away_for_over_a_minute() {
+    let staged = run(90, async |cluster| {
+        let replaced = cluster.replace(WORKER);
+        rejoined(cluster).await;
+        cluster.machine(&Member::Node(WORKER)).crash();
+        cluster.reconnect(&replaced);
+        pass(cluster, 70).await;
+        replaced.machine.crash();
+        cluster.boot(&Member::Node(WORKER));
+    });
+    assert_eq!(staged.took("shard-rebuilding"), 1, "the successor's disk has missed a life");
+}
+
+#[test]
+fn nor_from_a_control_node_that_has_lost_its_disk_and_hears_only_the_old_machine() {
+    let staged = run(30, async |cluster| {
+        let replaced = cluster.replace(WORKER);
+        rejoined(cluster).await;
+        cluster.machine(&Member::Node(WORKER)).crash();
+        cluster.machine(&Member::Node(CONTROL)).wipe();
+        cluster.boot(&Member::Node(CONTROL));
+        cluster.reconnect(&replaced);
+        cluster.reboot(&replaced);
+        pass(cluster, 10).await;
+        replaced.machine.crash();
+        cluster.boot(&Member::Node(WORKER));
+    });
+    assert_eq!(staged.took("shard-rebuilding"), 1, "the successor's disk has missed a life");
+}
+
+/// The bidders' links happen to go to the old process. Two other operators then die, so that this one is needed.
+#[test]
+fn bidders_leave_a_replaced_worker() {
+    run(60, async |cluster| {
+        let world = &cluster.world;
+        let replaced = cluster.replace(WORKER);
+        let successor = cluster.machine(&Member::Node(WORKER));
+        let mut bidders = cluster.members();
+        bidders.retain(|member| matches!(member, Member::Bidder(_)));
+        let bidders: Vec<_> = bidders.iter().map(|bidder| cluster.machine(bidder)).collect();
+        for bidder in &bidders {
+            world.cut(bidder, &successor);
+            world.mend(bidder, &replaced.machine);
+            world.mend(&replaced.machine, bidder);
+        }
+        pass(cluster, 25).await;
+        for bidder in &bidders {
+            world.mend(bidder, &successor);
+        }
+        cluster.reconnect(&replaced);
+        let dead = [5, 6].map(|operator| Member::Node(Node { operator: OperatorId(operator), ..WORKER }));
+        for member in &dead {
+            cluster.machine(member).crash();
+        }
+        let saved_before = cluster.history.facts().fates.len();
+        pass(cluster, 20).await;
+        assert!(!replaced.machine.is_up(), "the old process runs on");
+        assert!(cluster.history.facts().fates.len() > saved_before, "five sound operators save no sheet");
+        for member in &dead {
+            cluster.boot(member);
+        }
+    });
+}
+
+/// The second time, no peer calls it, so it has only its own disk to go by.
+#[test]
+fn a_replaced_control_node_stops_and_does_not_start_again() {
+    let staged = run(30, async |cluster| {
+        let replaced = cluster.replace(CONTROL);
+        rejoined(cluster).await;
+        cluster.reboot(&replaced);
+        cluster.reconnect(&replaced);
+        // Peers call whoever has the address, unless they cannot reach it.
+        let successor = cluster.machine(&Member::Node(CONTROL));
+        successor.crash();
+        pass(cluster, 10).await;
+        assert!(!replaced.machine.is_up(), "the old process runs on");
+        cluster.boot(&Member::Node(CONTROL));
+        rejoined(cluster).await;
+        cluster.reboot(&replaced);
+        pass(cluster, 1).await;
+        assert!(!replaced.machine.is_up(), "the old process has started again");
+    });
+    assert_eq!(staged.took("control-grace"), 0);
+}
