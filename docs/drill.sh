@@ -36,6 +36,7 @@ start() {
 }
 # A node that is asked to stop must exit with 0.
 stop() { kill "${pids[$1.$2]}"; wait "${pids[$1.$2]}"; unset "pids[$1.$2]"; }
+exits_with() { local code=0; timeout 60 "${@:2}" 2>last.txt || code=$?; tail -n 1 last.txt; [ $code = "$1" ]; }
 # Five administrators, each on their own, give the same command.
 five() {
     local jobs=()
@@ -96,11 +97,35 @@ rm -r operator-3/{control,worker-0,identity.key}
 cp backup.key operator-3/identity.key
 start 3 control; start 3 0
 all_serve 2 3
+eventually shows 3 "control #2, 127.0.0.1:17407 #2"
 # With two others down, the round needs the rebuilt operator.
 for n in 0 1; do stop $n control; stop $n 0; done
 round lane 1
 for n in 0 1; do start $n control; start $n 0; done
 all_serve 2 {0..6}
+
+step "Replacing a machine, which boots again later"
+stop 5 control; stop 5 0
+cp -r operator-5 operator-old
+rm -r operator-5/{control,worker-0}
+exits_with 1 "$bulkhead" worker --config operator-5/operator.toml --no-new-folder
+"$bulkhead" folder --config operator-5/operator.toml --replaces 1
+"$bulkhead" folder --config operator-5/operator.toml --replaces 1 --index 0
+start 5 control --no-new-folder; start 5 0 --no-new-folder
+all_serve 2 5
+# The old machine has lost the address, but can still dial out.
+sed -i.old 's/^folder = "worker-0"/&\nlisten = "127.0.0.1:17451"/' operator-old/operator.toml
+exits_with 3 "$bulkhead" worker --config operator-old/operator.toml
+exits_with 3 "$bulkhead" worker --config operator-old/operator.toml
+
+step "Admitting the retired folder again"
+stop 5 0
+rm -r operator-5/worker-0
+mv operator-old/worker-0 operator-5/
+"$bulkhead" folder --config operator-5/operator.toml --replaces 2 --index 0
+start 5 0 --no-new-folder
+eventually shows 5 "127.0.0.1:17411 #3"
+all_serve 2 5
 
 step "Adding a worker, then draining the old one"
 printf '\n[[workers]]\naddress = "127.0.0.1:17450"\nfolder = "worker-1"\n' >>operator-4/operator.toml

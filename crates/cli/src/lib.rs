@@ -1,7 +1,8 @@
 //! The `bulkhead` command. It is a library too, so that `bulkhead-lab` can offer the same subcommands.
 //!
 //! The exit code is 0 when the work is done, 1 when it was refused or went wrong (with the reason on
-//! standard error), and 2 for bad usage.
+//! standard error), and 2 for bad usage. A node whose folder has been replaced ends with 3, and its supervisor should
+//! not start it again.
 
 mod access;
 pub mod commands;
@@ -20,6 +21,8 @@ use tracing_subscriber::EnvFilter;
 
 /// Frames are allocated on one thread and freed on another, which the system's allocator does slowly.
 pub use mimalloc::MiMalloc as Allocator;
+
+const RETIRED: u8 = 3;
 
 const FIRST_STEPS: &str = "\
 Where to start:
@@ -70,5 +73,5 @@ pub fn exit_code(outcome: anyhow::Result<()>) -> ExitCode {
     // A compiler's diagnostic comes with its own heading, in colour on a terminal.
     let heading = if reason.starts_with("error") || reason.starts_with('\x1b') { "" } else { "error: " };
     eprintln!("{heading}{reason}");
-    ExitCode::FAILURE
+    if node::is_retired(&error) { ExitCode::from(RETIRED) } else { ExitCode::FAILURE }
 }

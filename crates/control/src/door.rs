@@ -8,11 +8,8 @@ use bulkhead_host::{
     Event, Host, Inbox, Incoming, Limits, Link, LinkKind, Listener, Mesh, Ration, Sender, Task,
 };
 use bulkhead_primitives::{Digest, OperatorId, PublicKey, codec};
-use bulkhead_protocol::{admin, feed::Report};
-use std::{
-    collections::{BTreeMap, VecDeque},
-    time::Duration,
-};
+use bulkhead_protocol::{admin, feed::Report, folder::FolderId};
+use std::collections::{BTreeMap, VecDeque};
 use tokio::sync::mpsc;
 
 /// A worker's first frame is the whole ledger.
@@ -37,8 +34,8 @@ pub(crate) enum Visit {
 pub(crate) struct WorkerLink {
     pub number: u64,
     pub address: String,
+    pub folder: FolderId,
     pub process: Digest,
-    pub age: Duration,
     pub sender: Sender,
 }
 
@@ -193,8 +190,8 @@ async fn hear_admin(mut link: Link, visits: mpsc::Sender<Visit>) {
 
 async fn hear_worker(Link { sender, mut receiver, .. }: Link, number: u64, visits: mpsc::Sender<Visit>) {
     let hello = receiver.recv().await.map(|frame| codec::decode(&frame));
-    let Some(Ok(Report::Hello { address, process, age })) = hello else { return };
-    visits.send(Visit::Worker(WorkerLink { number, address, process, age, sender })).await.ok();
+    let Some(Ok(Report::Hello { address, folder, process })) = hello else { return };
+    visits.send(Visit::Worker(WorkerLink { number, address, folder, process, sender })).await.ok();
     while let Some(Ok(report)) = receiver.recv().await.map(|frame| codec::decode(&frame)) {
         visits.send(Visit::Report(number, Some(report))).await.ok();
     }

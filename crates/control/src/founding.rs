@@ -20,6 +20,7 @@ use crate::{
     message::{Message, Part},
     vault::Vault,
 };
+use bulkhead_folder::OwnFolder;
 use bulkhead_primitives::{OperatorId, Statement, codec};
 use bulkhead_protocol::{
     admin::{Reply, Request, Status},
@@ -47,7 +48,12 @@ pub(crate) struct Founded {
     pub workers: BTreeMap<String, WorkerLink>,
 }
 
-pub(crate) async fn found(seat: &Seat, vault: &mut Vault, door: &mut Door) -> Result<Founded, Error> {
+pub(crate) async fn found(
+    seat: &Seat,
+    folder: &mut OwnFolder,
+    vault: &mut Vault,
+    door: &mut Door,
+) -> Result<Founded, Error> {
     if let Some(genesis) = vault.contents.genesis.clone() {
         if genesis.statement.keys != seat.config.cluster.keys() {
             return Err(Error::Config(
@@ -69,6 +75,9 @@ pub(crate) async fn found(seat: &Seat, vault: &mut Vault, door: &mut Door) -> Re
     let genesis = founding.run().await?;
     let seeds = founding.progress.outcome_of(&genesis.statement).map(|outcome| outcome.seeds.clone());
     let (workers, took_part) = (founding.workers, seeds.is_some());
+    if took_part {
+        folder.become_founder().await?;
+    }
     vault.contents.founding = None;
     vault.contents.seeds.extend(seeds.map(|seeds| (0, seeds)));
     vault.contents.rebuilding = !took_part;

@@ -9,6 +9,7 @@
 //! | comes back after a restart, whatever the disk holds | `node::rejoining` |
 //! | renews, recovers and erases seeds | `node::epochs` |
 //! | gathers approvals for its administrator's motions | `node::motions` |
+//! | lets only the folder that holds a worker's seat be fed | `node::seats` |
 //! | places shards on its workers, and feeds them | `placement`, `node::workers` |
 //! | puts the shards' results in one certified order | `node::publishing`, `chronicle` |
 //!
@@ -23,6 +24,7 @@ mod node;
 mod placement;
 mod vault;
 
+use bulkhead_folder::OwnFolder;
 use bulkhead_host::{DiskError, Host};
 use bulkhead_primitives::{Committee, Digest, OperatorId, PublicKey, Roster, SecretKey};
 use bulkhead_protocol::{
@@ -71,8 +73,8 @@ pub enum Error {
     OtherFormat(u32),
     #[error(transparent)]
     Log(#[from] bulkhead_log::Error),
-    #[error("another control node has started with this operator's key, so this one stops")]
-    Replaced,
+    #[error(transparent)]
+    Folder(#[from] bulkhead_folder::Error),
 }
 
 /// Runs the node until it is dropped or cannot go on. Stopping it at any moment is safe.
@@ -95,10 +97,11 @@ pub async fn run_watched(
         listen = seat.config.listen,
         "the control node has started"
     );
+    let mut folder = OwnFolder::open(&seat.host).await?;
     let mut vault = vault::Vault::open(&seat.host).await?;
     let (mut door, log_links) = door::Door::open(&seat).await?;
-    let founded = founding::found(&seat, &mut vault, &mut door).await?;
-    node::Node::open(seat, vault, door, log_links, founded).await?.run().await
+    let founded = founding::found(&seat, &mut folder, &mut vault, &mut door).await?;
+    node::Node::open(seat, folder, vault, door, log_links, founded).await?.run().await
 }
 
 /// Who and where this node is.

@@ -12,7 +12,7 @@ use bulkhead_host::Host;
 use bulkhead_primitives::{Epoch, codec};
 use bulkhead_protocol::{
     genesis::{FORMAT, Genesis, Unanimous},
-    incarnation::Life,
+    incarnation::Announced,
 };
 use serde::{Deserialize, Serialize};
 use std::{
@@ -33,10 +33,7 @@ pub(crate) struct Contents {
     pub kept_from: Epoch,
     /// How long bidders have had to fetch their keys since a window last needed each of the epochs that are kept.
     pub unused_for: BTreeMap<Epoch, Duration>,
-    /// The highest life that this disk has announced.
-    pub life: Life,
-    /// The nonces under which it has announced that life.
-    pub nonces: Vec<[u8; 16]>,
+    pub announced: Announced,
     /// This disk is known to have been empty or old, and the log has not recorded a new life since.
     pub rebuilding: bool,
     /// When each of this operator's processes, by its address, last went on by the grace period.
@@ -44,21 +41,6 @@ pub(crate) struct Contents {
     pub layout: Layout,
     /// The shards that a worker has said it serves, or may have served without this disk hearing of it.
     pub served: BTreeSet<Post>,
-}
-
-impl Contents {
-    pub fn note_announcement(&mut self, life: Life, nonce: [u8; 16]) {
-        if life > self.life {
-            self.life = life;
-            self.nonces.clear();
-        }
-        self.nonces.push(nonce);
-    }
-
-    /// Whether an announcement of our operator's must have come from another disk, or a later state of this one.
-    pub fn has_missed(&self, life: Life, nonce: [u8; 16]) -> bool {
-        life > self.life || (life == self.life && !self.nonces.contains(&nonce))
-    }
 }
 
 pub(crate) struct Vault {
@@ -117,15 +99,5 @@ mod tests {
         let record = |format: u32| codec::encode(&(format.to_le_bytes(), Contents::default()));
         assert!(decode(&record(FORMAT)).is_ok());
         assert!(matches!(decode(&record(FORMAT + 1)), Err(Error::OtherFormat(_))));
-    }
-
-    #[test]
-    fn a_disk_knows_its_own_announcements_from_a_rivals_of_the_same_life() {
-        let mut contents = Contents::default();
-        contents.note_announcement(1, [1; 16]);
-        contents.note_announcement(1, [2; 16]);
-        assert!(!contents.has_missed(1, [1; 16]));
-        assert!(contents.has_missed(1, [3; 16]));
-        assert!(contents.has_missed(2, [2; 16]));
     }
 }

@@ -1,4 +1,4 @@
-use bulkhead::commands::{control, keygen, worker};
+use bulkhead::commands::{control, folder, keygen, worker};
 use bulkhead_lab::{run, simulate};
 use clap::Parser;
 use std::process::ExitCode;
@@ -28,6 +28,8 @@ enum Command {
     },
     #[command(hide = true)]
     Keygen(keygen::Arguments),
+    #[command(hide = true)]
+    Folder(folder::Arguments),
 }
 
 fn main() -> ExitCode {
@@ -45,5 +47,6 @@ fn main() -> ExitCode {
             misconduct.adopt(true).and_then(|wrap| worker::run_on(product, wrap))
         }
         Command::Keygen(arguments) => keygen::run(arguments),
+        Command::Folder(arguments) => folder::run(arguments),
     })
 }

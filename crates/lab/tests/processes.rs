@@ -52,6 +52,14 @@ fn operators_come_back_from_lost_disks_over_a_slow_network() {
 }
 
 #[test]
+fn an_operator_comes_back_from_a_backup_of_folders_that_a_wipe_has_retired() {
+    assert_eq!(
+        clears_rightly("--fault wipe:3@0+0.1 --fault rollback:3@1+0.1 --fault kill:0,1,2@0+2").unwrap()["named"],
+        json!([])
+    );
+}
+
+#[test]
 fn the_cluster_clears_after_a_partition_without_a_quorum_and_a_silent_power_cut() {
     let report = clears_rightly("--fault partition:0,1,2@0+1 --fault blackout:all@0.5+1").unwrap();
     assert_eq!(report["named"], json!([]));

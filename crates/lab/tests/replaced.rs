@@ -45,7 +45,7 @@ fn split_with_replaced(worker: Option<u16>, one_is_stale: bool) -> Staged {
                 cluster.boot(&Member::Node(Node { operator: OperatorId(3), worker: Some(0) }));
             }
         };
-        futures::future::join(cluster.mislead(replaced, &misled, PERIOD * 3 / 2), restart).await;
+        futures::future::join(cluster.mislead(&replaced, &misled, PERIOD * 3 / 2), restart).await;
         if one_is_stale {
             cluster.world.mend(&stale_node(None), &stale_node(Some(0)));
         }
@@ -84,11 +84,11 @@ fn only_the_successor_begins_a_life(control_node_restarts: bool) {
         }
         let mut all_but_the_successor = cluster.members();
         all_but_the_successor.retain(|member| !matches!(member, Member::Node(other) if *other == node));
-        cluster.mislead(vec![replaced], &all_but_the_successor, Duration::from_secs(8)).await;
+        cluster.mislead(&[replaced], &all_but_the_successor, Duration::from_secs(8)).await;
     };
     let staged = stage(0, scenario, script).unwrap();
     assert_eq!(staged.took("shard-rebuilding"), 1);
-    assert!(staged.took("replaced-worker-refused") > 0);
+    assert_eq!(staged.took("folder-retired"), 1);
 }
 
 #[test]
@@ -136,7 +136,7 @@ fn nor_does_one_that_calls_just_after_its_successor() {
     let staged = stage(0, scenario, script).unwrap();
     assert_eq!(staged.took("displaced"), 0, "the old process was fed");
     assert_eq!(staged.took("shard-rebuilding"), 1);
-    assert!(staged.took("replaced-worker-refused") > 0);
+    assert_eq!(staged.took("folder-retired"), 1);
 }
 
 /// The old control node still reaches the worker and nobody else, so it has no news to give.

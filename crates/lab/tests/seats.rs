@@ -146,3 +146,88 @@ fn a_replaced_control_node_stops_and_does_not_start_again() {
     });
     assert_eq!(staged.took("control-grace"), 0);
 }
+
+/// The first try at a successor is cut off from its birth, so the operator makes another. Both name the same folder.
+#[test]
+fn a_new_folder_that_calls_late_does_not_retire_the_one_that_took_its_place() {
+    for node in [CONTROL, WORKER] {
+        let staged = run(40, async |cluster| {
+            cluster.abandon(node).machine.crash();
+            cluster.admit(node, Some(2)).await;
+            let late = cluster.abandon(node);
+            cluster.admit(node, Some(2)).await;
+            cluster.boot(&Member::Node(node));
+            rejoined(cluster).await;
+
+            // Peers call whoever has the address, unless they cannot reach it.
+            cluster.machine(&Member::Node(node)).crash();
+            cluster.reconnect(&late);
+            cluster.reboot(&late);
+            pass(cluster, 10).await;
+            assert!(!late.machine.is_up(), "the late process runs on");
+            cluster.boot(&Member::Node(node));
+        });
+        assert_eq!(staged.took("folder-retired"), 1);
+    }
+}
+
+#[test]
+fn a_retired_folder_can_be_admitted_again_as_an_old_disk() {
+    for (node, old_disk) in [(CONTROL, "control-disk-old"), (WORKER, "shard-rebuilding")] {
+        run(40, async |cluster| {
+            let member = Member::Node(node);
+            let replaced = cluster.replace(node);
+            rejoined(cluster).await;
+            cluster.machine(&member).crash();
+            cluster.reconnect(&replaced);
+            cluster.reboot(&replaced);
+            while replaced.machine.is_up() {
+                pass(cluster, 1).await;
+            }
+
+            let before = cluster.world.paths().get(old_disk).copied();
+            cluster.machine(&member).restore(&replaced.machine.image());
+            cluster.admit(node, Some(3)).await;
+            cluster.boot(&member);
+            rejoined(cluster).await;
+            assert!(cluster.world.paths().get(old_disk).copied() > before, "its disk passed for current");
+        });
+    }
+}
+
+/// Each empty folder calls, and is wiped again at some step of its claim. The last must not lose to the dead.
+#[test]
+fn the_claim_of_a_dead_folder_retires_no_successor() {
+    for node in [CONTROL, WORKER] {
+        let staged = run(30, async |cluster| {
+            for step in (0..30).rev() {
+                cluster.machine(&Member::Node(node)).wipe();
+                cluster.boot(&Member::Node(node));
+                cluster.world.sleep(Duration::from_millis(13 * step)).await;
+            }
+        });
+        assert_eq!(staged.took("folder-retired"), 0);
+    }
+}
+
+#[test]
+fn moving_a_shard_retires_nobody() {
+    let workload = Arbitrary { rounds: 12, auctions: 2, members: 2, ..Arbitrary::default() };
+    let scenario = Scenario::calm().deploying(LANE, |interface| workload.generate(interface)).unwrap();
+    let script = async |cluster: &Cluster| {
+        for (moves, worker) in [(1, Some(0)), (2, Some(1))] {
+            let node = Node { worker, ..WORKER };
+            while cluster.bidders.lock().is_empty() || !cluster.has_rejoined(node.operator).await {
+                pass(cluster, 1).await;
+            }
+            cluster.drain(node, true).await;
+            while cluster.world.paths().get("shard-rebuilding") != Some(&moves) {
+                pass(cluster, 1).await;
+            }
+            cluster.drain(node, false).await;
+        }
+    };
+    let staged = stage(0, Scenario { workers: 2, ..scenario }, script).unwrap();
+    assert_eq!(staged.took("shard-moved"), 2);
+    assert_eq!(staged.took("folder-retired"), 0);
+}

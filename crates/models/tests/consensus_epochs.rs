@@ -22,6 +22,7 @@ use bulkhead_log::{Block, Final, Place};
 use bulkhead_primitives::{Digest, OperatorId, Signed, codec};
 use bulkhead_protocol::{
     fixtures::operator_key,
+    folder::Folder,
     genesis::{FORMAT, Genesis},
     incarnation::{Incarnation, Life, Scope},
     ledger::{Entry, Ledger, Process, Succession},
@@ -136,7 +137,8 @@ impl Consensus {
             let nonce = [number; 16];
             voters.push(Voter { operator, process: Process::Successor(nonce) });
             for &life in lives {
-                let statement = Incarnation { scope: Scope::Control, life, nonce };
+                let statement =
+                    Incarnation { scope: Scope::Control, life, nonce, folder: Some(Folder::FOUNDER) };
                 let signed = Signed::new(statement, genesis().roster(), operator, &operator_key(operator));
                 entries.push(codec::encode(&Entry::Incarnation(signed)));
             }

@@ -5,6 +5,7 @@
 
 use crate::{
     feed::Counters,
+    folder::Generation,
     genesis::{Genesis, Unanimous},
     motion::Motion,
 };
@@ -65,6 +66,8 @@ pub struct Status {
     pub phase: Phase,
     /// `None` until the ceremony is over.
     pub genesis: Option<Digest>,
+    /// The number of the folder that holds the control node's seat.
+    pub folder: Option<Generation>,
     pub epoch: Epoch,
     /// The epochs whose seeds this operator has.
     pub seeds: Vec<Epoch>,
@@ -114,6 +117,8 @@ pub struct PeerStatus {
     pub operator: OperatorId,
     /// `None` while it does not answer.
     pub round_trip_us: Option<u64>,
+    /// The number of the folder that holds its control node's seat.
+    pub folder: Generation,
     pub voting: bool,
     pub log_tip: Option<u64>,
 }
@@ -121,6 +126,8 @@ pub struct PeerStatus {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WorkerStatus {
     pub address: String,
+    /// The number of the folder that holds its seat.
+    pub folder: Option<Generation>,
     pub alive: bool,
     pub draining: bool,
     /// The shards placed on it.

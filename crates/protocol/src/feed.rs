@@ -2,8 +2,11 @@
 //!
 //! The feed is ordered: each frame is `(sequence: u64, Feed)`, counting from 0 on each link. A worker that
 //! sees a gap, or hears nothing for some seconds, hangs up. The next link starts again with [`Feed::Start`].
+//!
+//! Only a worker on the folder that holds its seat is fed. Any other is told who does, and nothing else.
 
 use crate::{
+    folder::{Folder, FolderId},
     ledger::{Entry, Snapshot},
     results::{Attestation, Cleared, Publication},
     seal::HeldSeal,
@@ -11,11 +14,12 @@ use crate::{
 use bulkhead_primitives::{Certificate, DeploymentId, Digest, Epoch, OperatorId, Shard, Window};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use std::time::Duration;
 
 /// From the control node. Holds seeds, so it cannot be printed.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Feed {
+    /// The folder that holds this worker's seat. It comes before `Start`, and again if the worker is replaced.
+    Seat(Option<Folder>),
     Start {
         me: OperatorId,
         ledger: Box<Snapshot>,
@@ -70,8 +74,10 @@ pub enum Served {
 /// From the worker.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum Report {
-    /// The first message on a link. `process` is new each time that the worker starts, which was `age` ago.
-    Hello { address: String, process: Digest, age: Duration },
+    /// The first message on a link. `process` is new each time that the worker starts.
+    Hello { address: String, folder: FolderId, process: Digest },
+    /// The answer to a [`Feed::Seat`] that names the folder which this one replaces.
+    Claim(Folder),
     /// For the log. Sent again until it shows in the feed.
     Submit(Entry),
     /// What this worker has computed itself. Sent again until the window is published.

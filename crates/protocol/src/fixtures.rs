@@ -89,7 +89,7 @@ pub fn motion(ledger: &Ledger, change: Change) -> Entry {
 pub fn restart(ledger: &Ledger, shard: Shard, operator: OperatorId) -> Entry {
     let scope = Scope::of(shard);
     let life = ledger.life(scope, operator) + 1;
-    Entry::Incarnation(sign(ledger, operator, Incarnation { scope, life, nonce: [0; 16] }))
+    Entry::Incarnation(sign(ledger, operator, Incarnation { scope, life, nonce: [0; 16], folder: None }))
 }
 
 /// A seal on an empty book, held by the first others that make a quorum.

@@ -17,6 +17,7 @@ pub mod close;
 pub mod feed;
 #[cfg(any(test, feature = "fixtures"))]
 pub mod fixtures;
+pub mod folder;
 pub mod form;
 pub mod genesis;
 pub mod incarnation;

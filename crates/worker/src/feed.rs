@@ -4,12 +4,17 @@
 //! the control node lost some of its disk. Entries are counted, so the worker keeps what it has and skips
 //! those that it has seen. While there is no link the shards go on: they take bids and compute as before,
 //! and only what needs the log waits.
+//!
+//! The control node first says which folder holds this worker's seat. A new folder then claims it, and one that has been
+//! replaced stops the process, so that its bidders and counterparts look for the successor.
 
 use crate::{Config, Error, latest::Latest, shard, view::View, worker::Worker};
+use bulkhead_folder::OwnFolder;
 use bulkhead_host::{Host, Limits, Link, LinkKind, Task};
 use bulkhead_primitives::{DeploymentId, Digest, SecretKey, codec};
 use bulkhead_protocol::{
     feed::{Feed, Report, Served},
+    folder::{Folder, Role},
     ledger::Ledger,
 };
 use futures::FutureExt;
@@ -31,8 +36,7 @@ struct Subscription {
     key: SecretKey,
     address: String,
     process: Digest,
-    /// What the stopwatch showed when this process started.
-    started: Duration,
+    folder: OwnFolder,
     link: Option<Link>,
     sequence: u64,
     early: BTreeMap<u64, Feed>,
@@ -62,10 +66,35 @@ impl Subscription {
         self.link = self.host.timeout(SILENCE, connecting).await.and_then(Result::ok);
         self.sequence = 0;
         if let Some(link) = &self.link {
-            let age = self.host.stopwatch().saturating_sub(self.started);
-            let hello = Report::Hello { address: self.address.clone(), process: self.process, age };
+            let hello = Report::Hello {
+                address: self.address.clone(),
+                folder: self.folder.id(),
+                process: self.process,
+            };
             link.sender.send(codec::encode(&hello));
         }
+    }
+
+    async fn learn_holder(&mut self, holder: Option<Folder>) -> Result<(), Error> {
+        match self.folder.learn_holder(holder).await? {
+            Role::Claimant(folder) => {
+                if let Some(link) = &self.link {
+                    link.sender.send(codec::encode(&Report::Claim(folder)));
+                }
+            }
+            Role::Early => {
+                tracing::warn!(
+                    path = "folder-early",
+                    "the log has not heard of the folder that this one is to replace"
+                );
+                // Each word from the control node would repeat that warning.
+                self.link = None;
+                self.early.clear();
+                self.host.sleep(SILENCE).await;
+            }
+            Role::Holder(_) | Role::Retired { .. } => {}
+        }
+        Ok(())
     }
 
     /// Reads until the frame whose turn it is has come. `None` if the link is no good.
@@ -112,23 +141,32 @@ pub struct Follower {
 
 impl Follower {
     /// Waits until the control node has a ledger to give.
-    pub async fn start(host: Host, config: Config, key: SecretKey) -> (Arc<Worker>, Self) {
+    pub async fn start(
+        host: Host,
+        config: Config,
+        key: SecretKey,
+        folder: OwnFolder,
+    ) -> Result<(Arc<Worker>, Self), Error> {
         let mut subscription = Subscription {
             host: host.clone(),
             control: config.control.clone(),
             key: key.clone(),
             address: config.address.clone(),
             process: Digest(host.rng().random()),
-            started: host.stopwatch(),
+            folder,
             link: None,
             sequence: 0,
             early: BTreeMap::new(),
         };
         let (me, ledger) = loop {
-            if let Feed::Start { me, ledger } = subscription.next().await
-                && let Some(ledger) = Ledger::restore(*ledger)
-            {
-                break (me, ledger);
+            match subscription.next().await {
+                Feed::Seat(holder) => subscription.learn_holder(holder).await?,
+                Feed::Start { me, ledger } => {
+                    if let Some(ledger) = Ledger::restore(*ledger) {
+                        break (me, ledger);
+                    }
+                }
+                _ => {}
             }
         };
         let ((failed, failures), height) = (mpsc::unbounded_channel(), ledger.height());
@@ -147,7 +185,7 @@ impl Follower {
             counters: Default::default(),
             failures: failed,
         });
-        (
+        Ok((
             worker.clone(),
             Self {
                 worker,
@@ -157,7 +195,7 @@ impl Follower {
                 shards: BTreeMap::new(),
                 bequests: BTreeMap::new(),
             },
-        )
+        ))
     }
 
     pub async fn follow(mut self) -> Result<Infallible, Error> {
@@ -169,9 +207,9 @@ impl Follower {
             };
             // Entries come in blocks, and every task that waits on the view wakes once for the lot.
             let mut draft = None;
-            self.take(first, &mut draft)?;
+            self.take(first, &mut draft).await?;
             while let Some(feed) = self.subscription.ready() {
-                self.take(feed, &mut draft)?;
+                self.take(feed, &mut draft).await?;
             }
             if let Some(mut view) = draft {
                 view.forget_old_windows();
@@ -180,10 +218,11 @@ impl Follower {
         }
     }
 
-    fn take(&mut self, feed: Feed, draft: &mut Option<View>) -> Result<(), Error> {
+    async fn take(&mut self, feed: Feed, draft: &mut Option<View>) -> Result<(), Error> {
         let worker = self.worker.clone();
         match feed {
             Feed::Tick => {}
+            Feed::Seat(holder) => self.subscription.learn_holder(holder).await?,
             Feed::Assign { deployment, index, served } => self.assign(deployment, index, served),
             Feed::Release { deployment, index } => {
                 if self.shards.get_mut(&(deployment, index)).and_then(Option::take).is_some() {
@@ -245,6 +284,7 @@ impl Follower {
                 *closed = window.max(*closed);
             }
             Feed::Tick
+            | Feed::Seat(_)
             | Feed::Assign { .. }
             | Feed::Release { .. }
             | Feed::Attested(_)

@@ -10,6 +10,7 @@
 //!
 //! | journal | holds | until |
 //! | --- | --- | --- |
+//! | `folder` | which folder this is, and whether it has been replaced | for good |
 //! | `mark-…` | whether this disk has seen every life of a shard | for good |
 //! | `intake-…` | one window's sheets and books | its record is stored |
 //! | `attempts-…` | how often it has come back to a window that it could not finish | its record is stored |
@@ -25,6 +26,7 @@ mod view;
 pub mod wire;
 mod worker;
 
+use bulkhead_folder::OwnFolder;
 use bulkhead_host::{DiskError, Host};
 use bulkhead_primitives::SecretKey;
 use bulkhead_protocol::{feed::Counters, operator::Operator};
@@ -78,6 +80,8 @@ pub enum Error {
     Listen { address: String, source: io::Error },
     #[error(transparent)]
     Disk(#[from] DiskError),
+    #[error(transparent)]
+    Folder(#[from] bulkhead_folder::Error),
     #[error("the control node now belongs to another cluster")]
     OtherCluster,
 }
@@ -94,9 +98,10 @@ pub async fn run_watched(
     key: SecretKey,
     watcher: impl Fn(Health) + Send + 'static,
 ) -> Result<Infallible, Error> {
+    let folder = OwnFolder::open(&host).await?;
     let listener = host.listen(&config.listen, &key).await;
     let listener = listener.map_err(|source| Error::Listen { address: config.listen.clone(), source })?;
-    let (worker, feed) = feed::Follower::start(host, config, key).await;
+    let (worker, feed) = feed::Follower::start(host, config, key, folder).await?;
     tracing::info!(operator = worker.me.0, address = worker.config.address, "the worker has started");
     let _gateway = worker.host.spawn(gateway::listen(worker.clone(), listener));
     let _heartbeat = worker.host.spawn(worker.clone().keep_reporting(watcher));

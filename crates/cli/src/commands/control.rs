@@ -10,12 +10,14 @@ use tokio::sync::watch;
 /// Run an operator's control node.
 ///
 /// On its first start it holds the ceremony with the other operators. On any later one it rejoins them,
-/// whether its disk is current, old or empty. It stops on SIGTERM.
+/// whether its disk is current, old or empty. It stops on SIGTERM, and with exit code 3 if its folder has been replaced.
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
     /// The operator's configuration file.
     #[arg(long, value_name = "FILE")]
     pub config: PathBuf,
+    #[command(flatten)]
+    empty_folder: node::EmptyFolder,
 }
 
 /// A control node checks a few signatures for each shard, and now and then compiles a program.
@@ -35,5 +37,7 @@ pub fn run_on(arguments: Arguments, wrap: impl FnOnce(Host, &SecretKey, &Operato
     let (publish, status) = watch::channel(Default::default());
     let control =
         async { host.spawn(bulkhead_control::run_watched(host.clone(), config, key, publish)).await };
-    runtime.block_on(node::run(&operator.control, control, move || node::of_control(&status.borrow())))
+    runtime.block_on(node::run(&operator.control, &host, arguments.empty_folder, control, move || {
+        node::of_control(&status.borrow())
+    }))
 }

@@ -16,6 +16,7 @@ mod eval;
 mod evidence;
 mod explain;
 mod fmt;
+pub mod folder;
 mod generate;
 pub mod keygen;
 mod load;
@@ -70,6 +71,7 @@ subcommands! {
     Admin => admin,
     Configure => configure,
     Keygen => keygen,
+    Folder => folder,
     Worker => worker,
     Control => control,
     Status => status,

@@ -83,6 +83,7 @@ fn describe(status: &Status, now: Time) -> Vec<String> {
         .iter()
         .for_each(|(serial, approvers)| line("motion", format!("{serial}, approved by {}", list(approvers))));
     if status.genesis.is_some() {
+        line("folders", folders(status));
         line("grace", grace(status, now));
     }
     if !status.named.is_empty() {
@@ -104,6 +105,21 @@ fn phase(status: &Status) -> String {
         Phase::CatchingUp => "voting, and fetching results or seeds".into(),
         Phase::Ready => "ready".into(),
     }
+}
+
+/// The numbers that `bulkhead folder --replaces` takes. A peer's is for that operator, when its own control node is dead.
+fn folders(status: &Status) -> String {
+    let mut own = Vec::new();
+    if let Some(number) = status.folder {
+        own.push(format!("control #{number}"));
+    }
+    for worker in &status.workers {
+        if let Some(number) = worker.folder {
+            own.push(format!("{} #{number}", worker.address));
+        }
+    }
+    let peers = status.peers.iter().map(|peer| format!("{} #{}", peer.operator.0, peer.folder));
+    format!("{}; peers {}", list(own), list(peers))
 }
 
 fn grace(status: &Status, now: Time) -> String {
@@ -152,7 +168,9 @@ fn deployment(status: &DeploymentStatus, now: Time) -> String {
     )
 }
 
-fn worker(WorkerStatus { address, alive, draining, shards, serving, counters }: &WorkerStatus) -> String {
+fn worker(
+    WorkerStatus { address, folder: _, alive, draining, shards, serving, counters }: &WorkerStatus,
+) -> String {
     let (draining, shards) = (if *draining { ", draining" } else { "" }, shards.len());
     if !alive {
         return format!("{address}: silent{draining}, {shards} shards waiting");

@@ -13,7 +13,8 @@ const WINDOWS_KEPT: u64 = 16;
 /// Run one of an operator's workers.
 ///
 /// It takes bids, and clears the shards that its control node gives it. It may be stopped at any moment, and
-/// started again on a disk that is current, old or empty. It stops on SIGTERM.
+/// started again on a disk that is current, old or empty. It stops on SIGTERM, and with exit code 3 if its folder has
+/// been replaced.
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
     /// The operator's configuration file.
@@ -28,6 +29,8 @@ pub struct Arguments {
     /// Threads for computing on shares. By default, one for each core.
     #[arg(long, value_name = "N", env = "BULKHEAD_HEAVY_THREADS")]
     pub heavy_threads: Option<usize>,
+    #[command(flatten)]
+    empty_folder: node::EmptyFolder,
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
@@ -36,7 +39,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
 
 /// The same, on a host that `wrap` makes of the real one.
 pub fn run_on(arguments: Arguments, wrap: impl FnOnce(Host, &SecretKey, &Operator) -> Host) -> Result<()> {
-    let Arguments { config: path, index, light_threads, heavy_threads } = arguments;
+    let Arguments { config: path, index, light_threads, heavy_threads, empty_folder } = arguments;
     let (operator, key) = node::read_operator(&path)?;
     let config =
         Config::new(&operator, index).with_context(|| format!("{} has no worker {index}", path.display()))?;
@@ -51,7 +54,7 @@ pub fn run_on(arguments: Arguments, wrap: impl FnOnce(Host, &SecretKey, &Operato
     let host = wrap(runtime.host(&process.folder), &key, &operator);
     supervisor::attend(&host);
     let (publish, health) = watch::channel(Health::default());
-    let worker = bulkhead_worker::run_watched(host, config, key, move |health| {
+    let worker = bulkhead_worker::run_watched(host.clone(), config, key, move |health| {
         if publish.send_replace(health).windows / WINDOWS_KEPT != health.windows / WINDOWS_KEPT {
             return_freed_memory();
         }
@@ -60,7 +63,7 @@ pub fn run_on(arguments: Arguments, wrap: impl FnOnce(Host, &SecretKey, &Operato
         let Health { ready, counters, .. } = *health.borrow();
         node::of_worker(ready, &counters)
     };
-    runtime.block_on(node::run(process, worker, read))
+    runtime.block_on(node::run(process, &host, empty_folder, worker, read))
 }
 
 /// The allocator gives free pages back after a second, in the middle of a computation that is about to use

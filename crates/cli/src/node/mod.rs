@@ -5,13 +5,13 @@ mod metrics;
 pub use metrics::{of_control, of_worker};
 
 use crate::files;
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use axum::{Router, http::StatusCode, routing::get};
 use bulkhead_agent::HttpPort;
-use bulkhead_host::PlainListener;
+use bulkhead_host::{Host, PlainListener};
 use bulkhead_primitives::SecretKey;
 use bulkhead_protocol::operator::{Operator, Process};
-use std::{convert::Infallible, path::Path, sync::Arc};
+use std::{convert::Infallible, fs::File, path::Path, sync::Arc};
 use tokio::signal::unix::{SignalKind, signal};
 
 const MONITOR_CONNECTIONS_MAX: usize = 64;
@@ -20,6 +20,31 @@ pub fn read_operator(path: &Path) -> Result<(Operator, SecretKey)> {
     let operator = files::read_toml::<Operator>(path)?.read_from(path);
     let key = files::read_key(&operator.key).context("this takes the operator's identity key")?;
     Ok((operator, key))
+}
+
+/// What a node does when it finds its folder empty.
+#[derive(Debug, Clone, Copy, clap::Args)]
+pub struct EmptyFolder {
+    /// Start only on a folder that `bulkhead folder` has made, or that has been used. Without this, an empty folder
+    /// replaces the node's last one, even if a disk has only failed to mount.
+    #[arg(long)]
+    no_new_folder: bool,
+}
+
+/// Makes a node's folder if there is none, and keeps other processes out for as long as the file is held.
+pub fn take_folder(folder: &Path) -> Result<File> {
+    files::create_private_folder(folder)?;
+    files::lock(folder)
+}
+
+/// Whether a node has stopped because another folder holds its seat.
+pub fn is_retired(error: &anyhow::Error) -> bool {
+    let of_folder = match (error.downcast_ref(), error.downcast_ref()) {
+        (Some(bulkhead_control::Error::Folder(error)), _)
+        | (_, Some(bulkhead_worker::Error::Folder(error))) => error,
+        _ => return false,
+    };
+    matches!(of_folder, bulkhead_folder::Error::Retired { .. })
 }
 
 /// How a process is doing.
@@ -33,12 +58,20 @@ pub struct Reading {
 /// stopping takes no more than dropping it.
 pub async fn run<E: Into<anyhow::Error>>(
     process: &Process,
+    host: &Host,
+    empty_folder: EmptyFolder,
     node: impl Future<Output = Result<Infallible, E>>,
     read: impl Fn() -> Reading + Send + Sync + 'static,
 ) -> Result<()> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-    files::create_private_folder(&process.folder)?;
-    let _lock = files::lock(&process.folder)?;
+    let _lock = take_folder(&process.folder)?;
+    if empty_folder.no_new_folder {
+        ensure!(
+            bulkhead_folder::read(host).await?.is_some(),
+            "{} is empty. Mount its disk, or make a new folder with `bulkhead folder`",
+            process.folder.display()
+        );
+    }
     tokio::select! {
         biased;
         _ = terminate.recv() => {}

@@ -294,7 +294,8 @@ fn a_forged_receipt_and_a_superseded_one_do_not_count() {
         let lie: Lie = Arc::new(move |operator, mut reply| {
             let Reply::Receipt(receipt) = &mut reply else { return Some(reply) };
             let (mut promise, restarted) = (receipt.promise.statement.clone(), OperatorId(0));
-            let restart = Incarnation { scope: Scope::of(promise.shard), life: 1, nonce: [0; 16] };
+            let restart =
+                Incarnation { scope: Scope::of(promise.shard), life: 1, nonce: [0; 16], folder: None };
             let seen = vec![Signed::new(restart, &roster, restarted, &operator_key(restarted))];
             promise.basis = match operator == restarted {
                 true => Basis::Book { life: is_renewed.load(Relaxed).into(), seen: Vec::new() },

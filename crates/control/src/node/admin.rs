@@ -75,6 +75,7 @@ impl Node {
         let peer = |peer: &bulkhead_log::PeerStatus| PeerStatus {
             operator: peer.operator,
             round_trip_us: peer.round_trip.map(|span| span.as_micros() as u64),
+            folder: self.ledger.control_folder(peer.operator).generation,
             voting: peer.voting,
             log_tip: peer.tip,
         };
@@ -82,6 +83,7 @@ impl Node {
             operator: Some(self.seat.me),
             phase: self.phase(),
             genesis: Some(*self.ledger.roster().genesis()),
+            folder: Some(self.ledger.control_folder(self.seat.me).generation),
             epoch: self.ledger.epoch(),
             seeds: self.epochs.held.keys().copied().collect(),
             ceremony_awaits: self.epochs.awaited(),

@@ -10,6 +10,8 @@
 //! that disk is known to be empty or old. It is known to be old if a peer shows a vote, or the log a life,
 //! that the disk has forgotten. If it was old and nobody could tell, this operator counts as faulty until
 //! its announcement is in the log.
+//!
+//! A node whose ledger names a later folder than its own has been replaced. It stops for good.
 
 use super::{Node, workers::posts};
 use crate::Error;
@@ -18,6 +20,7 @@ use bulkhead_log::{ConsensusEpoch, View};
 use bulkhead_primitives::{Signed, Time};
 use bulkhead_protocol::{
     admin::Phase,
+    folder::Role,
     incarnation::{Incarnation, Life, Scope},
     ledger::{Entry, Ledger, Process},
 };
@@ -96,23 +99,39 @@ impl Node {
     }
 
     pub(super) async fn incarnated(&mut self, incarnation: &Signed<Incarnation>) -> Result<(), Error> {
-        let Incarnation { scope, life, nonce } = incarnation.statement;
+        let Incarnation { scope, life, nonce, .. } = incarnation.statement;
         if scope != Scope::Control || incarnation.signer != self.seat.me {
             return Ok(());
         }
+        self.check_disk().await?;
         if self.rejoin.is_recorded() {
-            return Err(Error::Replaced);
+            // Our own folder's id, and a life after ours: a copy of this folder has taken over.
+            let by = self.ledger.control_folder(self.seat.me).generation;
+            return Err(self.folder.retire(by).await.into());
         }
         if self.rejoin.process != Process::Successor(nonce) {
-            // This also ends our grace, so that we do not vote beside a process that has replaced us.
-            if self.vault.contents.has_missed(life, nonce) {
-                self.distrust_disk().await?;
-            }
             return Ok(());
         }
         tracing::info!(path = "control-rejoined", life, "the log has recorded this life");
         self.rejoin.deployments_before = Some(self.ledger.deployments().len());
         Ok(())
+    }
+
+    /// Compares the disk with what the ledger says of our operator. This comes before any vote in an epoch, whether its
+    /// first block came from a peer or from the disk: the process that stored the block may have died before it got here.
+    pub(super) async fn check_disk(&mut self) -> Result<(), Error> {
+        let role = self.role().await?;
+        let latest = self.ledger.control_announcement(self.seat.me);
+        let has_missed_a_life = latest.is_some_and(|latest| self.vault.contents.announced.has_missed(latest));
+        if has_missed_a_life || !matches!(role, Role::Holder(_)) {
+            // This also ends our grace, so that we do not vote beside a process on a copy of our folder.
+            self.distrust_disk().await?;
+        }
+        Ok(())
+    }
+
+    async fn role(&mut self) -> Result<Role, Error> {
+        Ok(self.folder.learn_holder(Some(self.ledger.control_folder(self.seat.me))).await?)
     }
 
     /// The log never starts an epoch's engine by itself, so this is asked once for each.
@@ -151,7 +170,7 @@ impl Node {
         if self.rejoin.voting && !self.rejoin.caught_up && self.has_results_of_a_quorum() {
             tracing::info!("caught up");
             self.rejoin.caught_up = true;
-            self.start_feeding();
+            self.seat_workers();
         }
         Ok(())
     }
@@ -169,10 +188,17 @@ impl Node {
         }
         let life = self.ledger.life(Scope::Control, self.seat.me) + 1;
         if self.rejoin.announced.replace(life) != Some(life) {
-            self.vault.contents.note_announcement(life, nonce);
-            self.vault.save().await?;
-            let incarnation = Incarnation { scope: Scope::Control, life, nonce };
-            self.submit(&Entry::Incarnation(self.sign(incarnation)));
+            if let Role::Holder(folder) | Role::Claimant(folder) = self.role().await? {
+                let incarnation = Incarnation { scope: Scope::Control, life, nonce, folder: Some(folder) };
+                self.vault.contents.announced.note(&incarnation);
+                self.vault.save().await?;
+                self.submit(&Entry::Incarnation(self.sign(incarnation)));
+            } else {
+                tracing::warn!(
+                    path = "folder-early",
+                    "the log has not heard of the folder that this one is to replace"
+                );
+            }
         }
         self.rejoin.level_since.get_or_insert(now);
         if now >= self.grace_ends() {

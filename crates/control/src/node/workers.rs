@@ -1,16 +1,14 @@
 //! This operator's workers: who is there, what each is told, and what it reports.
 //!
-//! A worker is fed only once the control node has caught up. Its feed starts with all that it needs, so a
-//! broken link loses nothing.
+//! A worker is fed only once the control node has caught up, and while it holds its seat (`seats`). Its feed starts
+//! with all that it needs, so a broken link loses nothing.
 
-use super::{Node, succession::Succession};
+use super::{Node, seats::Caller};
 use crate::{
     Error, Seat,
-    door::WorkerLink,
     placement::{Health, Layout, Mover, Post, Survey},
     vault::Contents,
 };
-use bulkhead_host::Sender;
 use bulkhead_primitives::{DeploymentId, Digest, Epoch, OperatorId, Time, Window, codec};
 use bulkhead_protocol::{
     admin::WorkerStatus,
@@ -32,6 +30,8 @@ const ADDRESS_BYTES_MAX: usize = 260;
 pub(super) struct Workers {
     /// The configured ones first, in their order.
     all: Vec<Worker>,
+    /// The links that are not fed.
+    pub waiting: Vec<Caller>,
     /// How many deployments have been looked at for shards to place.
     deployments_placed: usize,
     /// The shards that no process has ever served, each with the one process that has been told to, if any.
@@ -47,35 +47,19 @@ pub(super) struct Workers {
 
 struct Worker {
     address: String,
-    link: Option<Feeding>,
+    link: Option<Caller>,
     heard: Time,
     serving: BTreeSet<Post>,
     counters: Counters,
-    succession: Succession,
-}
-
-struct Feeding {
-    number: u64,
-    process: Digest,
-    sender: Sender,
-    sequence: u64,
-    started: bool,
-}
-
-impl Feeding {
-    fn send(&mut self, feed: &Feed) {
-        self.sender.send(codec::encode(&(self.sequence, feed)));
-        self.sequence += 1;
-    }
 }
 
 impl Worker {
     fn is_alive(&self, now: Time) -> bool {
-        self.link.as_ref().is_some_and(|link| !link.started || now.since(self.heard) < SILENCE_MAX)
+        self.link.is_some() && now.since(self.heard) < SILENCE_MAX
     }
 
-    fn fed(&mut self) -> Option<&mut Feeding> {
-        self.link.as_mut().filter(|link| link.started)
+    fn fed(&mut self) -> Option<&mut Caller> {
+        self.link.as_mut()
     }
 }
 
@@ -100,8 +84,16 @@ impl Workers {
         let (fresh, closed) = Default::default();
         let (mover, tended) = (Mover::new(5 * seat.pulse()), seat.host.now());
         let last_in_touch = seat.host.stopwatch();
-        let mut workers =
-            Self { all: Vec::new(), deployments_placed: 0, fresh, closed, mover, tended, last_in_touch };
+        let mut workers = Self {
+            all: Vec::new(),
+            waiting: Vec::new(),
+            deployments_placed: 0,
+            fresh,
+            closed,
+            mover,
+            tended,
+            last_in_touch,
+        };
         for address in seat.config.workers.iter().chain(layout.homes.values()) {
             workers.enrol(address, tended);
         }
@@ -116,10 +108,21 @@ impl Workers {
                 heard: now,
                 serving: BTreeSet::new(),
                 counters: Counters::default(),
-                succession: Succession::default(),
             });
             self.all.len() - 1
         })
+    }
+
+    /// A worker has called. New shards may be placed on it from now on, though it is not fed yet.
+    pub fn expect(&mut self, address: &str, now: Time) {
+        self.enrol(address, now);
+    }
+
+    /// Stops feeding each link that `holds_seat` refuses, and has it wait.
+    pub fn unseat(&mut self, holds_seat: impl Fn(&Caller) -> bool) {
+        for worker in &mut self.all {
+            self.waiting.extend(worker.link.take_if(|link| !holds_seat(link)));
+        }
     }
 
     fn feed(&mut self, feed: &Feed) {
@@ -180,8 +183,11 @@ impl Workers {
     }
 
     fn health(&self, now: Time, lost_after: Duration) -> Vec<(&str, Health)> {
+        // One that waits for its feed has had no chance to report.
+        let is_waiting = |worker: &Worker| self.waiting.iter().any(|link| link.address == worker.address);
         let health = |worker: &Worker| match now.since(worker.heard) {
             _ if worker.is_alive(now) => Health::Alive,
+            _ if is_waiting(worker) => Health::Awaited,
             silence if silence < lost_after.max(2 * SILENCE_MAX) => Health::Awaited,
             _ => Health::Lost,
         };
@@ -190,48 +196,26 @@ impl Workers {
 }
 
 impl Node {
-    pub(super) fn welcome(&mut self, WorkerLink { number, address, process, age, sender }: WorkerLink) {
+    /// Feeds a link that holds its seat, in the place of any earlier one.
+    pub(super) fn start_feed(&mut self, link: Caller) {
         let now = self.seat.host.now();
-        let index = self.workers.enrol(&address, now);
+        let index = self.workers.enrol(&link.address, now);
         let worker = &mut self.workers.all[index];
-        let stopwatch = self.seat.host.stopwatch();
-        worker.succession.note_call(process, age, stopwatch);
-        // A link that waits for its feed has had no chance to report.
-        let waiting = worker.link.as_ref().filter(|link| !link.started);
-        let is_behind_younger =
-            waiting.is_some_and(|link| worker.succession.is_older(process, link.process, stopwatch));
-        if is_behind_younger || worker.succession.keeps_out(process, stopwatch) {
-            // It gets no feed, so it gives up on this link after a while and calls again.
-            tracing::warn!(path = "replaced-worker-refused", address, "a replaced worker still runs");
+        // An old link's greeting may come late, but a link that came later always wins.
+        if worker.link.as_ref().is_some_and(|fed| fed.number > link.number) {
             return;
         }
-        // An old link's greeting may come late, but a link that came later always wins.
-        if worker.link.as_ref().is_none_or(|link| link.number < number) {
-            tracing::info!(address, "a worker has connected");
-            worker.link = Some(Feeding { number, process, sender, sequence: 0, started: false });
-            (worker.heard, worker.serving) = (now, BTreeSet::new());
-            self.start_feeding();
-        }
-    }
+        tracing::info!(address = link.address, "a worker has connected");
+        worker.link = Some(link);
+        worker.heard = now;
+        worker.serving.clear();
 
-    pub(super) fn start_feeding(&mut self) {
-        for index in 0..self.workers.all.len() {
-            let link = self.workers.all[index].link.as_ref();
-            if self.rejoin.is_caught_up() && link.is_some_and(|link| !link.started) {
-                self.start_feed(index);
-            }
-        }
-    }
-
-    fn start_feed(&mut self, index: usize) {
         let mut opening =
             vec![Feed::Start { me: self.seat.me, ledger: self.ledger.snapshot().clone().into() }];
         opening.push(Feed::Erase { before: self.vault.contents.kept_from });
         opening.extend(self.epochs.held.values().map(seeds_feed));
         opening.extend(self.ledger.deployments().iter().flat_map(|deployment| self.all_routes(deployment)));
-        self.workers.all[index].heard = self.seat.host.now();
-        let Some(link) = &mut self.workers.all[index].link else { return };
-        link.started = true;
+        let Some(link) = self.workers.all[index].fed() else { return };
         opening.iter().for_each(|feed| link.send(feed));
         for post in self.ledger.deployments().iter().flat_map(posts) {
             self.workers.assign(index, post, &self.vault.contents);
@@ -264,17 +248,15 @@ impl Node {
 
     pub(super) async fn take_report(&mut self, number: u64, report: Option<Report>) -> Result<(), Error> {
         let is_sender = |worker: &Worker| worker.link.as_ref().is_some_and(|link| link.number == number);
-        let Some(index) = self.workers.all.iter().position(is_sender) else { return Ok(()) };
+        let Some(index) = self.workers.all.iter().position(is_sender) else {
+            self.hear_waiting(number, report);
+            return Ok(());
+        };
         let worker = &mut self.workers.all[index];
         worker.heard = self.seat.host.now();
-        if let Some(link) = &worker.link
-            && report.is_some()
-        {
-            worker.succession.note_report(link.process, self.seat.host.stopwatch());
-        }
         match report {
             None => worker.link = None,
-            Some(Report::Hello { .. }) => {}
+            Some(Report::Hello { .. } | Report::Claim(_)) => {}
             Some(Report::Alive(counters)) => {
                 worker.counters = counters;
                 if let Some(moment) = counters.grace_used {
@@ -366,9 +348,8 @@ impl Node {
         }
         // If we are cut off, we may have been replaced. Without ticks our workers dial again, and find out.
         if stopwatch.saturating_sub(self.workers.last_in_touch) < CUT_OFF_AFTER {
-            for link in self.workers.all.iter_mut().filter_map(|worker| worker.link.as_mut()) {
-                link.send(&Feed::Tick);
-            }
+            self.workers.feed(&Feed::Tick);
+            self.seat_workers();
         }
         let is_open = |window: &Window| {
             let stand = self.ledger.deployment(window.deployment).map(|deployment| deployment.stand(*window));
@@ -438,6 +419,7 @@ impl Node {
             let alive = worker.is_alive(now);
             WorkerStatus {
                 address: worker.address.clone(),
+                folder: self.worker_folder(&worker.address).map(|folder| folder.generation),
                 alive,
                 draining: layout.draining.contains(&worker.address),
                 serving: shards.iter().filter(|post| alive && worker.serving.contains(post)).count() as u64,

@@ -1,10 +1,12 @@
 //! A stand-in for a worker. It follows the feed, and forges the seals and results that a real one would earn.
 
+use bulkhead_folder::OwnFolder;
 use bulkhead_host::{Host, Limits, LinkKind, Sender};
 use bulkhead_primitives::{Certificate, Digest, Epoch, OperatorId, Shard, Window, codec};
 use bulkhead_protocol::{
     feed::{Counters, Feed, Report, Served},
     fixtures::{held_seal, operator_key, sign},
+    folder::Role,
     ledger::{Entry, Ledger, Stand},
     results::{Cleared, Head},
 };
@@ -44,18 +46,26 @@ pub enum Conduct {
 
 pub async fn run(host: Host, me: OperatorId, address: String, told: Arc<Mutex<Told>>) {
     let (key, process) = (operator_key(me), Digest(host.rng().random()));
-    let started = host.stopwatch();
+    let mut folder = OwnFolder::open(&host).await.unwrap();
     loop {
         host.sleep(Duration::from_millis(50)).await;
         let Ok(mut link) = host.connect(&format!("c{}:1", me.0), &key, key.public(), LIMITS).await else {
             continue;
         };
-        let age = host.stopwatch() - started;
-        link.sender.send(codec::encode(&Report::Hello { address: address.clone(), process, age }));
+        link.sender.send(codec::encode(&Report::Hello {
+            address: address.clone(),
+            folder: folder.id(),
+            process,
+        }));
         let (mut early, mut next, mut progress) = (BTreeMap::new(), 0u64, host.now());
         while let Some(Some(frame)) = host.timeout(Duration::from_secs(2), link.receiver.recv()).await {
             early.extend([codec::decode::<(u64, Feed)>(&frame).unwrap()]);
             while let Some(feed) = early.remove(&next) {
+                if let Feed::Seat(holder) = feed
+                    && let Role::Claimant(claim) = folder.learn_holder(holder).await.unwrap()
+                {
+                    link.sender.send(codec::encode(&Report::Claim(claim)));
+                }
                 let acts =
                     matches!(feed, Feed::Close(_)) || matches!(feed, Feed::Tick) && next.is_multiple_of(2);
                 told.lock().take(feed);
@@ -94,7 +104,7 @@ impl Told {
             Feed::Attested(attestation) => {
                 self.attested.insert(attestation.head.statement.window, attestation.head.statement);
             }
-            Feed::Tick => {}
+            Feed::Seat(_) | Feed::Tick => {}
         }
     }
 

@@ -49,7 +49,7 @@ impl fmt::Display for Node {
     }
 }
 
-/// Makes the command for a node, or for `keygen` if there is none, given the arguments that `bulkhead` takes.
+/// Makes the command for a node, or for `keygen` or `folder` if there is none, given the arguments that `bulkhead` takes.
 pub type Launcher = Arc<dyn Fn(Option<Node>, Vec<OsString>) -> Command + Send + Sync>;
 
 /// Runs everything from one executable.
@@ -186,6 +186,19 @@ impl LocalCluster {
         if folder.exists() {
             fs::remove_dir_all(&folder).with_context(|| format!("cannot remove {}", folder.display()))?;
         }
+        Ok(())
+    }
+
+    /// Lets a stopped node's folder take the seat back from the one that has replaced it.
+    pub fn admit_again(&self, node: Node) -> Result<()> {
+        let mut arguments: Vec<OsString> = ["folder", "--replaces", "any", "--config"].map(Into::into).into();
+        arguments.push(self.layout.operator_file(node.operator).into());
+        if let Some(index) = node.worker {
+            arguments.extend(["--index".into(), index.to_string().into()]);
+        }
+        let output =
+            (self.launcher)(None, arguments).stdin(Stdio::null()).output().context("cannot run folder")?;
+        ensure!(output.status.success(), "folder failed: {}", String::from_utf8_lossy(&output.stderr).trim());
         Ok(())
     }
 

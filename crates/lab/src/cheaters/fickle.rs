@@ -39,6 +39,11 @@ impl Meddler for Fickle {
 fn announce_a_life(insider: &Insider, shard: Shard) -> Option<()> {
     let scope = Scope::of(shard);
     let life = insider.ledger.as_ref()?.life(scope, insider.me) + 1;
-    insider.submit(Entry::Incarnation(insider.sign(Incarnation { scope, life, nonce: [0; 16] })?));
+    insider.submit(Entry::Incarnation(insider.sign(Incarnation {
+        scope,
+        life,
+        nonce: [0; 16],
+        folder: None,
+    })?));
     Some(())
 }

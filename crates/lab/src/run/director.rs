@@ -22,7 +22,7 @@ use futures::{
 use parking_lot::Mutex;
 use rustix::process::{Pid, kill_process};
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs,
     path::{Path, PathBuf},
     process::Command,
@@ -43,6 +43,8 @@ pub struct Saboteur {
     folder: TempDir,
     /// By its place among the faults, the victims of each that has struck. None, once it is over.
     struck: Mutex<BTreeMap<usize, Vec<Node>>>,
+    /// The backups, by fault and node, of folders that have not been replaced since.
+    unretired_backups: Mutex<BTreeSet<(usize, Node)>>,
     power: Mutex<Power>,
     /// The bidders' view of it. They run in this process.
     grid: Grid,
@@ -80,6 +82,7 @@ impl Saboteur {
             conditions,
             folder: TempDir::new()?,
             struck: Mutex::default(),
+            unretired_backups: Mutex::default(),
             power: Mutex::default(),
             grid: Grid::default(),
         };
@@ -181,6 +184,15 @@ impl Saboteur {
             if kind == Kind::Rollback {
                 copy_folder(&self.backup_of(place, node), &cluster.layout().folder(node))?;
             }
+            // A backup from before a wipe is of a retired folder, on which no node starts without its operator's word.
+            let is_retired =
+                kind == Kind::Rollback && !self.unretired_backups.lock().contains(&(place, node));
+            if is_retired {
+                cluster.admit_again(node)?;
+            }
+            if is_retired || kind == Kind::Wipe {
+                self.unretired_backups.lock().retain(|(_, of)| *of != node);
+            }
         }
         Ok(())
     }
@@ -269,6 +281,7 @@ impl Saboteur {
             fs::remove_dir_all(&backup).ok();
             cluster.pause(node);
             copy_folder(&cluster.layout().folder(node), &backup)?;
+            self.unretired_backups.lock().insert((place, node));
             if self.holding(node).iter().all(|fault| fault.kind != Kind::Pause) {
                 cluster.resume(node);
             }

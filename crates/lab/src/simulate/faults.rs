@@ -13,7 +13,7 @@ use bulkhead_harness::local::Node;
 use bulkhead_host::Rng;
 use bulkhead_primitives::{OperatorId, Time};
 use bulkhead_simulator::{DiskImage, Machine, Weather};
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, future::join, stream::FuturesUnordered};
 use rand::{
     RngExt,
     seq::{IndexedRandom, IteratorRandom, SliceRandom},
@@ -314,6 +314,8 @@ impl<'a> Saboteur<'a> {
         }
         self.seize(&victims)?;
         let machines: Vec<_> = victims.iter().map(|member| cluster.machine(member)).collect();
+        let lost_disks: Vec<_> =
+            if fault == Fault::OldDisk { machines.iter().map(Machine::image).collect() } else { Vec::new() };
         let age = random.random_range(0..4);
         let harm = |machine: &Machine| match fault {
             Fault::FullDisk => machine.set_disk_full(true),
@@ -326,6 +328,11 @@ impl<'a> Saboteur<'a> {
             self.state.borrow_mut().faulty_for_good.extend(operators);
             return Some(());
         }
+        for (member, lost_disk) in victims.iter().zip(&lost_disks) {
+            if let Member::Node(node) = member {
+                self.admit_if_retired(*node, lost_disk).await;
+            }
+        }
         let fallen = victims.iter().zip(&machines).filter(|(_, it)| !it.is_up() || it.has_refused_a_write());
         fallen.for_each(|(member, _)| cluster.boot(member));
         self.release(&victims);
@@ -335,6 +342,17 @@ impl<'a> Saboteur<'a> {
             self.await_rejoining(operators).await;
         }
         Some(())
+    }
+
+    /// A backup from before a wipe is of a retired folder, on which no node starts without its operator's word.
+    async fn admit_if_retired(&self, node: Node, lost_disk: &DiskImage) {
+        let cluster = self.cluster;
+        let backup = cluster.machine(&Member::Node(node)).image();
+        let Some(restored) = cluster.folder_on(node, &backup).await else { return };
+        let lost = cluster.folder_on(node, lost_disk).await;
+        if lost.is_none_or(|lost| lost.identity.id != restored.identity.id) {
+            cluster.admit(node, None).await;
+        }
     }
 
     async fn wipe_in_turn(&self, random: &mut Rng) -> Option<()> {
@@ -365,9 +383,20 @@ impl<'a> Saboteur<'a> {
                 self.release(&member);
                 break;
             }
+            // A folder that has never held its seat would take it from its successor: see docs/limits.md.
+            let record = cluster.folder_on(node, &cluster.machine(&member[0]).image()).await;
+            let Some(generation) = record.and_then(|record| record.identity.generation) else {
+                self.release(&member);
+                self.await_rejoining([operator].into()).await;
+                continue;
+            };
             self.hold(Fault::Replacement, &[cluster.machine(&member[0])], Duration::ZERO, |_| (), |_| ())
                 .await;
-            replaced.push(cluster.replace(node));
+            replaced.push(cluster.abandon(node));
+            if random.random() {
+                cluster.admit(node, Some(generation + 1)).await;
+            }
+            cluster.boot(&member[0]);
             successors.extend(member);
             self.await_rejoining([operator].into()).await;
         }
@@ -384,8 +413,24 @@ impl<'a> Saboteur<'a> {
             Member::Bidder(_) => random.random(),
         });
         self.state.borrow_mut().latest = cluster.world.now();
-        cluster.mislead(replaced, &misled, span).await;
+        // A supervisor starts an old machine's process again, whether it has ended by itself or lost power.
+        let reboots = async {
+            for _ in 0..random.random_range(0..4) {
+                cluster.world.sleep(random.random_range(Duration::ZERO..span / 3)).await;
+                if let Some(old) = replaced.choose(random) {
+                    cluster.reboot(old);
+                }
+            }
+        };
+        join(cluster.mislead(&replaced, &misled, span), reboots).await;
         self.release(&successors);
+        // Some are switched on again and forgotten, while other faults strike their successors.
+        for old in &replaced {
+            if random.random() {
+                cluster.reconnect(old);
+                cluster.reboot(old);
+            }
+        }
         Some(())
     }
 

@@ -2,15 +2,16 @@
 //!
 //! An operator that loses touch with a machine cannot know that it is dead. It starts another, on an empty
 //! disk and at the same address. The old process still has the operator's key, believes that it is current,
-//! and does its honest best for whoever can reach it later.
+//! and does its honest best for whoever can reach it later. Its machine may also reboot, with the folder that it has.
 
 use super::cluster::{Cluster, Member};
 use crate::intercept::{Insider, Interceptor, Line, Meddler, Message};
+use bulkhead_folder::Record;
 use bulkhead_harness::local::Node;
 use bulkhead_log::{Block, Message as Log};
 use bulkhead_primitives::codec;
-use bulkhead_protocol::{incarnation::Scope, ledger::Entry};
-use bulkhead_simulator::Machine;
+use bulkhead_protocol::{folder::Generation, incarnation::Scope, ledger::Entry};
+use bulkhead_simulator::{DiskImage, Machine};
 use std::{collections::BTreeMap, time::Duration};
 
 #[derive(Default)]
@@ -49,6 +50,13 @@ pub struct Replaced {
 impl Cluster {
     /// Cuts a node's machine off from every other, and starts the node again on a new one.
     pub fn replace(&self, node: Node) -> Replaced {
+        let replaced = self.abandon(node);
+        self.boot(&Member::Node(node));
+        replaced
+    }
+
+    /// The same, but nothing runs on the new machine yet.
+    pub fn abandon(&self, node: Node) -> Replaced {
         let member = Member::Node(node);
         let old = self.machine(&member);
         let mut replacements = self.replacements.lock();
@@ -61,8 +69,24 @@ impl Cluster {
         old.give_up_addresses();
         let cut_off_from: Vec<_> = self.members().iter().map(|member| self.machine(member)).collect();
         self.cut_both_ways(&old, &cut_off_from);
-        self.boot(&member);
         Replaced { node, machine: old, cut_off_from }
+    }
+
+    /// What `bulkhead folder` does, on the machine of a node that is stopped.
+    pub async fn admit(&self, node: Node, generation: Option<Generation>) {
+        let machine = self.machine(&Member::Node(node));
+        let host = machine.boot();
+        if let Err(error) = bulkhead_folder::admit(&host, generation).await {
+            self.history.accuse(format!("{node} cannot make its folder: {error}"));
+        }
+        machine.kill();
+    }
+
+    /// What the folder on an image of a node's disk says of itself.
+    pub async fn folder_on(&self, node: Node, image: &DiskImage) -> Option<Record> {
+        let reader = self.world.machine(&format!("{node}-reader"));
+        reader.restore(image);
+        bulkhead_folder::read(&reader.boot()).await.ok()?
     }
 
     /// The old machine loses power, and its supervisor then starts the node again on the folder that it has.
@@ -78,13 +102,13 @@ impl Cluster {
 
     /// Splits the network for a while. The `misled` reach the replaced processes, and neither their successors
     /// nor any other node. Then the replaced processes are switched off.
-    pub async fn mislead(&self, replaced: Vec<Replaced>, misled: &[Member], span: Duration) {
+    pub async fn mislead(&self, replaced: &[Replaced], misled: &[Member], span: Duration) {
         tracing::info!(path = "replaced-processes-reached", count = replaced.len(), misled = misled.len());
         let mut old_side: Vec<_> = misled.iter().map(|member| self.machine(member)).collect();
         old_side.extend(replaced.iter().map(|it| it.machine.clone()));
         let mut new_side: Vec<_> = self.nodes().map(|node| self.machine(&Member::Node(node))).collect();
         new_side.retain(|machine| old_side.iter().all(|other| other.name() != machine.name()));
-        for Replaced { machine, cut_off_from, .. } in &replaced {
+        for Replaced { machine, cut_off_from, .. } in replaced {
             self.mend_both_ways(machine, cut_off_from);
         }
         for machine in &old_side {
@@ -96,7 +120,7 @@ impl Cluster {
         for machine in &old_side {
             self.mend_both_ways(machine, &new_side);
         }
-        for Replaced { machine, .. } in &replaced {
+        for Replaced { machine, .. } in replaced {
             machine.crash();
             machine.reset_connections();
         }

@@ -5,6 +5,7 @@ use bulkhead_host::{Host, Mesh, Tasks};
 use bulkhead_log::{Config, ConsensusEpoch, Final, LIMITS, Log, Message, Status, Timing, Verifier};
 use bulkhead_primitives::{OperatorId, Roster, SecretKey, Signed, codec};
 use bulkhead_protocol::{
+    folder::Folder,
     genesis::{FORMAT, Genesis},
     incarnation::{Incarnation, Life, Scope},
     ledger::{Entry, Ledger, Process},
@@ -63,7 +64,7 @@ pub fn roster() -> Roster {
 }
 
 pub fn announcement(index: usize, life: Life, nonce: [u8; 16]) -> Bytes {
-    let incarnation = Incarnation { scope: Scope::Control, life, nonce };
+    let incarnation = Incarnation { scope: Scope::Control, life, nonce, folder: Some(Folder::FOUNDER) };
     let signed = Signed::new(incarnation, &roster(), OperatorId((index % SIZE) as u8), &key(index));
     codec::encode(&Entry::Incarnation(signed))
 }

@@ -12,10 +12,11 @@ mod tests;
 
 pub use deployment::{BACKLOG_ROUNDS, Deployment, OPEN_ROUNDS, REMEMBERED_ROUNDS, Stand};
 pub use quotas::{Admission, Load};
-pub use succession::{Process, Succession};
+pub use succession::{Process, Succession, WORKER_SEATS_MAX};
 
 use crate::{
     close::MoveClose,
+    folder::{Folder, SeatClaim},
     genesis::{Genesis, NewEpoch, Unanimous},
     incarnation::{Incarnation, Life, Scope},
     motion::{Change, Motion},
@@ -26,7 +27,10 @@ use bulkhead_primitives::{
 };
 use bulkhead_sharing::Evidence;
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Entry {
@@ -36,6 +40,7 @@ pub enum Entry {
     Seal(HeldSeal),
     Evidence(Box<Evidence>),
     MoveClose(MoveClose),
+    Seat(Signed<SeatClaim>),
 }
 
 /// Why an entry has no effect.
@@ -71,6 +76,7 @@ pub struct Snapshot {
     deployments: Vec<Deployment>,
     enacted: BTreeSet<Digest>,
     incarnations: BTreeMap<(Scope, OperatorId), Signed<Incarnation>>,
+    worker_seats: BTreeMap<OperatorId, Arc<BTreeMap<Digest, Folder>>>,
     named: BTreeSet<OperatorId>,
 }
 
@@ -84,6 +90,7 @@ impl Ledger {
             deployments: Vec::new(),
             enacted: BTreeSet::new(),
             incarnations: BTreeMap::new(),
+            worker_seats: BTreeMap::new(),
             named: BTreeSet::new(),
         })
     }
@@ -189,6 +196,7 @@ impl Ledger {
             Entry::Motion(certificate) => certificate.verify(&self.roster),
             Entry::Epoch(epoch) => epoch.verify(&self.roster),
             Entry::Incarnation(incarnation) => incarnation.verify(&self.roster),
+            Entry::Seat(claim) => claim.verify(&self.roster),
             Entry::Seal(HeldSeal { seal, holds }) => {
                 seal.verify(&self.roster) && holds.iter().all(|hold| hold.verify(&self.roster))
             }
@@ -207,12 +215,16 @@ impl Ledger {
                 is_next(statement.epoch, self.epoch())?;
                 if statement.lives == self.control_lives() { Ok(()) } else { Err(Rejection::Superseded) }
             }
-            Entry::Incarnation(Signed { statement, signer, .. }) => {
-                if let Scope::Shard { deployment, index } = statement.scope {
-                    require(index < self.known(deployment)?.program.shards, "there is no such shard")?;
+            Entry::Incarnation(Signed { statement, signer, .. }) => match statement.scope {
+                Scope::Control => {
+                    succession::allows_announcement(statement, self.control_announcement(*signer))
                 }
-                is_next(statement.life, self.life(statement.scope, *signer))
-            }
+                Scope::Shard { deployment, index } => {
+                    require(index < self.known(deployment)?.program.shards, "there is no such shard")?;
+                    is_next(statement.life, self.life(statement.scope, *signer))
+                }
+            },
+            Entry::Seat(claim) => self.allows_claim(claim.signer, &claim.statement),
             Entry::Seal(held) => self.allows_seal(held),
             Entry::MoveClose(wanted) => {
                 self.known(wanted.shard.window.deployment)?.allows_move(wanted, self.roster.committee())
@@ -294,6 +306,10 @@ impl Ledger {
             Entry::Epoch(new) => state.epochs.push(new.statement.seeds.clone()),
             Entry::Incarnation(new) => {
                 state.incarnations.insert((new.statement.scope, new.signer), new.clone());
+            }
+            Entry::Seat(claim) => {
+                let seats = state.worker_seats.entry(claim.signer).or_default();
+                Arc::make_mut(seats).insert(claim.statement.seat, claim.statement.folder);
             }
             Entry::Seal(HeldSeal { seal, .. }) => {
                 let deployment = &mut state.deployments[seal.statement.shard.window.deployment as usize];

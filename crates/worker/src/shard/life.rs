@@ -120,7 +120,7 @@ pub async fn begin(
             mark.write(Note::Missed(missed.nonce));
         }
         let life = before.map_or(1, |before| before.life + 1);
-        let mine = Incarnation { scope, life, nonce: worker.host.rng().random() };
+        let mine = Incarnation { scope, life, nonce: worker.host.rng().random(), folder: None };
         mark.write(Note::Announced(mine.nonce));
         mark.journal.sync().await?;
 

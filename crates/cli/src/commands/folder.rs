@@ -1,0 +1,74 @@
+use crate::{files, node};
+use anyhow::{Context, Result};
+use bulkhead_folder::{Error, Record};
+use bulkhead_host::{Host, Runtime, Threads};
+use bulkhead_protocol::{folder::Generation, operator::Operator};
+use std::path::PathBuf;
+
+/// Make a node's data folder, and say which one it replaces
+///
+/// The log counts the folders of each node, and `status` shows the numbers. Once a node has started on a new folder, the
+/// one that it replaces is retired: a node that runs on that stops with exit code 3, and does not start again. Given a
+/// folder with data, retired or not, this admits it again as an old disk.
+#[derive(Debug, clap::Args)]
+pub struct Arguments {
+    /// The operator's configuration file
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// Which of the file's workers it is for, from 0. Without this, it is the control node's
+    #[arg(long, value_name = "N")]
+    index: Option<usize>,
+    /// The number of the folder that it replaces, or `any`. Without this, it is the node's first
+    #[arg(long, value_name = "NUMBER", value_parser = replaces)]
+    replaces: Option<Replaces>,
+}
+
+#[derive(Debug, Clone, Copy)]
+enum Replaces {
+    Number(Generation),
+    Any,
+}
+
+fn replaces(text: &str) -> Result<Replaces> {
+    if text == "any" {
+        return Ok(Replaces::Any);
+    }
+    Ok(Replaces::Number(text.parse().context("give a number that `bulkhead status` shows, or `any`")?))
+}
+
+pub fn run(Arguments { config, index, replaces }: Arguments) -> Result<()> {
+    let operator = files::read_toml::<Operator>(&config)?.read_from(&config);
+    let process = match index {
+        None => &operator.control,
+        Some(index) => operator
+            .workers
+            .get(index)
+            .with_context(|| format!("{} has no worker {index}", config.display()))?,
+    };
+    let _lock = node::take_folder(&process.folder)?;
+    let runtime = Runtime::new(Threads { light: 1, heavy: 1 })?;
+    let outcome = runtime.block_on(admit(&runtime.host(&process.folder), replaces))?;
+    crate::print_line(format!("{} {outcome}", process.folder.display()))
+}
+
+async fn admit(host: &Host, replaces: Option<Replaces>) -> Result<String> {
+    match replaces {
+        Some(Replaces::Number(number)) => {
+            let generation = number.checked_add(1).context("no folder can come after that one")?;
+            bulkhead_folder::admit(host, Some(generation)).await?;
+            Ok(format!("will replace folder {number} when its node starts"))
+        }
+        Some(Replaces::Any) => {
+            bulkhead_folder::admit(host, None).await?;
+            Ok("will replace whichever folder holds the seat when its node starts".into())
+        }
+        None => match bulkhead_folder::read(host).await? {
+            Some(Record { retired_by: Some(by), .. }) => Err(Error::Retired { by }.into()),
+            Some(_) => Ok("has been made already".into()),
+            None => {
+                bulkhead_folder::admit(host, Some(1)).await?;
+                Ok("is its node's first folder".into())
+            }
+        },
+    }
+}

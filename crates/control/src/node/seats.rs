@@ -1,0 +1,86 @@
+//! Which of the processes that call from a worker's address is fed: the one whose folder the ledger names.
+//!
+//! Any other is told who holds the seat, and either claims it or stops for good. We never claim a seat on a worker's
+//! behalf. Its call may be the late word of a process that is dead, which would then retire its own successor.
+
+use super::Node;
+use crate::door::WorkerLink;
+use bulkhead_host::Sender;
+use bulkhead_primitives::{Digest, codec};
+use bulkhead_protocol::{
+    feed::{Feed, Report},
+    folder::{Folder, FolderId, SeatClaim, worker_seat},
+    ledger::Entry,
+};
+
+/// One link from a worker.
+pub(super) struct Caller {
+    /// Later links have higher numbers.
+    pub number: u64,
+    pub address: String,
+    pub process: Digest,
+    folder: FolderId,
+    sender: Sender,
+    sequence: u64,
+}
+
+impl Caller {
+    pub fn send(&mut self, feed: &Feed) {
+        self.sender.send(codec::encode(&(self.sequence, feed)));
+        self.sequence += 1;
+    }
+
+    fn is_on(&self, folder: Option<Folder>) -> bool {
+        folder.is_some_and(|folder| folder.id == self.folder)
+    }
+}
+
+impl Node {
+    pub(super) fn welcome(&mut self, WorkerLink { number, address, folder, process, sender }: WorkerLink) {
+        self.workers.expect(&address, self.seat.host.now());
+        self.workers.waiting.push(Caller { number, address, process, folder, sender, sequence: 0 });
+        self.seat_workers();
+    }
+
+    pub(super) fn worker_folder(&self, address: &str) -> Option<Folder> {
+        self.ledger.worker_folder(self.seat.me, worker_seat(address))
+    }
+
+    /// Feeds the links that hold their seats and no others, and tells each that was not fed before who holds its seat.
+    pub(super) fn seat_workers(&mut self) {
+        // A ledger that is behind may still name a folder that has been replaced.
+        if !self.rejoin.is_caught_up() {
+            for link in &mut self.workers.waiting {
+                link.send(&Feed::Tick);
+            }
+            return;
+        }
+        self.workers
+            .unseat(|link| link.is_on(self.ledger.worker_folder(self.seat.me, worker_seat(&link.address))));
+        for mut link in std::mem::take(&mut self.workers.waiting) {
+            let holder = self.worker_folder(&link.address);
+            link.send(&Feed::Seat(holder));
+            if link.is_on(holder) {
+                self.start_feed(link);
+            } else {
+                self.workers.waiting.push(link);
+            }
+        }
+    }
+
+    /// Takes a report from a link that is not fed. `None` says that it has closed.
+    pub(super) fn hear_waiting(&mut self, number: u64, report: Option<Report>) {
+        let Some(index) = self.workers.waiting.iter().position(|link| link.number == number) else { return };
+        match report {
+            None => drop(self.workers.waiting.remove(index)),
+            Some(Report::Claim(folder)) => {
+                let seat = worker_seat(&self.workers.waiting[index].address);
+                let entry = Entry::Seat(self.sign(SeatClaim { seat, folder }));
+                if self.ledger.allows(&entry).is_ok() {
+                    self.submit(&entry);
+                }
+            }
+            Some(_) => {}
+        }
+    }
+}
