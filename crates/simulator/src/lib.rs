@@ -61,11 +61,16 @@ impl Simulation {
         let paths = Paths::default();
         let _logging = logging::install(&executor, paths.clone());
         let wires = Arc::new(Wires::new(executor.clone()));
-        let outside = Machine::new("outside", &executor, &wires).boot();
-        let world = World { executor: executor.clone(), wires, paths, outside, machines: Arc::default() };
+        let machine = Machine::new(OUTSIDE, &executor, &wires);
+        let outside = machine.boot();
+        let machines = Arc::new(Mutex::new([(OUTSIDE.into(), machine)].into()));
+        let world = World { executor: executor.clone(), wires, paths, outside, machines };
         executor.run(main(world), self.time_limit)
     }
 }
+
+/// The name of the machine of [`World::host`].
+pub const OUTSIDE: &str = "outside";
 
 /// Everything in a simulation. Clones are cheap.
 #[derive(Clone)]

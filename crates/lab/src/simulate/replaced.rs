@@ -11,7 +11,7 @@ use bulkhead_harness::local::Node;
 use bulkhead_log::{Block, Message as Log};
 use bulkhead_primitives::codec;
 use bulkhead_protocol::{folder::Generation, incarnation::Scope, ledger::Entry};
-use bulkhead_simulator::{DiskImage, Machine};
+use bulkhead_simulator::{DiskImage, Machine, OUTSIDE};
 use std::{collections::BTreeMap, time::Duration};
 
 #[derive(Default)]
@@ -69,6 +69,8 @@ impl Cluster {
         old.give_up_addresses();
         let cut_off_from: Vec<_> = self.members().iter().map(|member| self.machine(member)).collect();
         self.cut_both_ways(&old, &cut_off_from);
+        // For good, or the old process's status could pass for that of a successor which is not listening yet.
+        self.cut_both_ways(&old, &[self.world.machine(OUTSIDE)]);
         Replaced { node, machine: old, cut_off_from }
     }
 
