@@ -6,7 +6,7 @@ use axum::http::StatusCode;
 use bulkhead_client::{Client, Config, Error, Event, Focus, Listing};
 use bulkhead_host::Host;
 use bulkhead_language::interface::Interface;
-use bulkhead_primitives::{AuctionId, Time, Window};
+use bulkhead_primitives::{AuctionId, Instant, Window};
 use bulkhead_protocol::{
     bidder::{Calendar, Interest},
     ledger::OPEN_ROUNDS,
@@ -34,7 +34,7 @@ const ADMISSION_PAUSE: Duration = Duration::from_secs(1);
 pub struct Seat {
     pub host: Host,
     pub operators: usize,
-    pub started: Time,
+    pub started: Instant,
     /// Whether a quorum has said that it does not know the key.
     pub is_unknown: AtomicBool,
     /// Counts whatever changes a bid's status.

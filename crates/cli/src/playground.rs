@@ -144,7 +144,8 @@ impl Playground {
             }
             try_join_all(rivals.iter().map(|rival| bid(rival, window, &rounds[0]))).await?;
             if window == Window::first(deployment) {
-                let schedule = Schedule { round: 0, close: host.now() + self.period, period: self.period };
+                let schedule =
+                    Schedule { round: 0, close: host.wall_clock() + self.period, period: self.period };
                 admin.change(Change::Reschedule { deployment, schedule }).await?;
                 started.notify_one();
             }

@@ -202,7 +202,7 @@ impl Client {
         }
         let highest =
             register.in_window(shard.window).map(|(it, row)| it.sheet.header.bids[*row].version).max();
-        let by_clock = self.0.host.now().unix_micros.saturating_mul(VERSIONS_A_MICROSECOND);
+        let by_clock = self.0.host.wall_clock().unix_micros.saturating_mul(VERSIONS_A_MICROSECOND);
         let jump = register.random.random_range(1..=JUMP_MAX);
         register.floors.insert(shard, highest.unwrap_or(0).max(by_clock).saturating_add(jump));
     }

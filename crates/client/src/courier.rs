@@ -11,7 +11,7 @@ use crate::{
     switchboard::Switchboard,
 };
 use bulkhead_host::Host;
-use bulkhead_primitives::{OperatorId, Roster, Shard, Time, Window, codec};
+use bulkhead_primitives::{Instant, OperatorId, Roster, Shard, Time, Window, codec};
 use bulkhead_protocol::{
     bidder::{Reply, Request},
     motion::Program,
@@ -79,7 +79,7 @@ pub(crate) enum Command {
 /// How far an operator has got with what it was sent.
 #[derive(Default)]
 struct Headway {
-    heard: Time,
+    heard: Instant,
     /// The latest place of a sheet that it has answered.
     answered: u64,
 }
@@ -92,7 +92,7 @@ struct Pending {
     refusals: BTreeMap<OperatorId, Refusal>,
     /// Why t + 1 operators would not receipt it while its window was open.
     objected: Option<Refusal>,
-    due: Time,
+    due: Instant,
     pause: Duration,
     hurried: u32,
     waiters: Vec<oneshot::Sender<Verdict>>,
@@ -122,7 +122,7 @@ pub(crate) struct Courier {
     /// The moved closes that the observer has been told of.
     moved_closes: BTreeMap<Shard, Time>,
     /// No pending sheet is due before this.
-    next_due: Time,
+    next_due: Instant,
 }
 
 impl Courier {
@@ -145,7 +145,7 @@ impl Courier {
             tracked,
             headway,
             moved_closes: BTreeMap::new(),
-            next_due: Time::NEVER,
+            next_due: Instant::NEVER,
         }
     }
 
@@ -155,7 +155,8 @@ impl Courier {
             Note::Sheet(sheet) => drop(self.track(sheet.clone(), self.host.now())),
             Note::Fate(id, fate) => {
                 if let Some(pending) = self.pending.remove(id) {
-                    self.settled.insert(*id, (pending.sheet, Verdict { fate: *fate, at: self.host.now() }));
+                    self.settled
+                        .insert(*id, (pending.sheet, Verdict { fate: *fate, at: self.host.wall_clock() }));
                 }
             }
             Note::Objection(id, reason) => {
@@ -175,7 +176,7 @@ impl Courier {
         program: Program,
     ) {
         let mut calendar = None;
-        let (mut alarm_at, mut alarm) = (Time::NEVER, self.host.sleep_until(Time::NEVER));
+        let (mut alarm_at, mut alarm) = (Instant::NEVER, self.host.sleep_until(Instant::NEVER));
         loop {
             if self.next_due != alarm_at {
                 (alarm_at, alarm) = (self.next_due, self.host.sleep_until(self.next_due));
@@ -189,7 +190,7 @@ impl Courier {
                     self.send(self.roster.committee().operators(), &fresh);
                 }
                 () = &mut alarm => {
-                    (alarm_at, alarm) = (Time::NEVER, self.host.sleep_until(Time::NEVER));
+                    (alarm_at, alarm) = (Instant::NEVER, self.host.sleep_until(Instant::NEVER));
                     self.resend_due();
                 }
                 changed = subscription.until(|believed| calendar.as_ref() != Some(believed)) => {
@@ -217,8 +218,8 @@ impl Courier {
             Command::Report(round, answer) => drop(answer.send(self.progress(round))),
             Command::Published(window) => {
                 for pending in self.pending.values_mut().filter(|pending| pending.window() <= window) {
-                    (pending.due, pending.pause) = (Time::default(), PAUSE_SHORT);
-                    self.next_due = Time::default();
+                    (pending.due, pending.pause) = (Instant::default(), PAUSE_SHORT);
+                    self.next_due = Instant::default();
                 }
             }
             Command::MovedClose(window, answer) => {
@@ -233,7 +234,7 @@ impl Courier {
     }
 
     /// False if the sheet is known already.
-    fn track(&mut self, sheet: Arc<Filled>, due: Time) -> bool {
+    fn track(&mut self, sheet: Arc<Filled>, due: Instant) -> bool {
         let id = sheet.id;
         if self.pending.contains_key(&id) || self.settled.contains_key(&id) {
             return false;
@@ -285,10 +286,10 @@ impl Courier {
     /// The pauses have grown during the outage, and may now be longer than what is left of the window.
     fn start_afresh(&mut self, shard: Shard) {
         for pending in self.pending.values_mut().filter(|pending| pending.sheet.sheet.header.shard == shard) {
-            pending.due = Time::default();
+            pending.due = Instant::default();
             pending.pause = PAUSE_MIN / 2;
             pending.hurried = 0;
-            self.next_due = Time::default();
+            self.next_due = Instant::default();
         }
     }
 
@@ -364,7 +365,7 @@ impl Courier {
         };
         self.reporter.report(|| Event::Settled { sheet: pending.sheet.clone(), fate });
         // Read after the observer has been told, so that no wait is reported as shorter than it saw.
-        let verdict = Verdict { fate, at: self.host.now() };
+        let verdict = Verdict { fate, at: self.host.wall_clock() };
         self.scribe.send(Errand::Note(pending.window().round, Note::Fate(id, fate))).ok();
         self.settled.insert(id, (pending.sheet, verdict));
         for waiter in pending.waiters {
@@ -386,7 +387,7 @@ impl Courier {
         }
         // Looking through every pending sheet is worth it only so often.
         let earliest = self.pending.values().map(|pending| pending.due).min();
-        self.next_due = earliest.map_or(Time::NEVER, |due| due.max(now + PAUSE_SHORT));
+        self.next_due = earliest.map_or(Instant::NEVER, |due| due.max(now + PAUSE_SHORT));
     }
 
     fn resend_to(&self, operator: OperatorId, choose: impl Fn(&Pending) -> bool) {

@@ -9,7 +9,7 @@
 
 use crate::{Error, Opened, opener::Opener};
 use bulkhead_host::{Rng, Task};
-use bulkhead_primitives::{AuctionId, Committee, OperatorId, Shard, Time, codec};
+use bulkhead_primitives::{AuctionId, Committee, Instant, OperatorId, Shard, codec};
 use bulkhead_protocol::{
     bidder::{Reply, Request},
     page::{self, PAGE_BYTES, PIECE_BYTES_MAX, PieceName},
@@ -48,7 +48,7 @@ struct Pending {
     page: Page,
     attempts: BTreeMap<OperatorId, Task>,
     /// When one more operator may be asked.
-    due: Time,
+    due: Instant,
 }
 
 pub(crate) struct Download {
@@ -74,7 +74,7 @@ impl Download {
         }
         pages.push(page);
 
-        let unasked = |page| Pending { page, attempts: BTreeMap::new(), due: Time::default() };
+        let unasked = |page| Pending { page, attempts: BTreeMap::new(), due: Instant::default() };
         let pending = pages.into_iter().map(unasked).enumerate().collect();
         let random = opener.client.0.host.rng();
         let (finish, finished) = mpsc::unbounded_channel();
@@ -99,7 +99,7 @@ impl Download {
     }
 
     /// Gives each page that is due to the least busy operator, and says when another will be due.
-    fn ask(&mut self, sources: &[OperatorId], now: Time) -> Time {
+    fn ask(&mut self, sources: &[OperatorId], now: Instant) -> Instant {
         let owed_by =
             |operator| self.pending.values().filter(|it| it.attempts.contains_key(operator)).count();
         let mut loads: Vec<_> = sources.iter().map(|operator| (*operator, owed_by(operator))).collect();
@@ -130,10 +130,15 @@ impl Download {
                 self.attempt(number, *operator, now);
             }
         }
-        self.pending.values().map(|pending| pending.due).filter(|due| *due > now).min().unwrap_or(Time::NEVER)
+        self.pending
+            .values()
+            .map(|pending| pending.due)
+            .filter(|due| *due > now)
+            .min()
+            .unwrap_or(Instant::NEVER)
     }
 
-    fn attempt(&mut self, number: usize, operator: OperatorId, now: Time) {
+    fn attempt(&mut self, number: usize, operator: OperatorId, now: Instant) {
         let Some(pending) = self.pending.get_mut(&number) else { return };
         let attempt =
             Attempt { opener: self.opener.clone(), shard: self.shard, operator, page: pending.page.clone() };

@@ -13,7 +13,7 @@
 
 use crate::{Client, subscription::Subscription, switchboard::Switchboard};
 use bulkhead_host::Host;
-use bulkhead_primitives::{Committee, OperatorId, Time, Window};
+use bulkhead_primitives::{Committee, Instant, OperatorId, Window};
 use bulkhead_protocol::bidder::{Reply, Request};
 use parking_lot::Mutex;
 use rand::RngExt;
@@ -43,7 +43,7 @@ pub(crate) struct Silence {
     operators: Mutex<BTreeSet<OperatorId>>,
     changed: Notify,
     /// When the roll call began, if one is under way.
-    called: Mutex<Option<Time>>,
+    called: Mutex<Option<Instant>>,
     /// Whether the user has asked after the cluster since the last probe.
     is_watched: AtomicBool,
 }
@@ -129,13 +129,13 @@ impl Prober {
         }
     }
 
-    fn is_probe_due(&self, last_probe: Time) -> bool {
+    fn is_probe_due(&self, last_probe: Instant) -> bool {
         if self.board.expects_answers() {
             return true;
         }
         let Some(awaited) = self.board.first_awaited() else { return false };
         let now = self.host.now();
-        let is_idle = self.subscription.is_idle_until(awaited, now + NEAR_THE_CLOSE);
+        let is_idle = self.subscription.is_idle_until(awaited, self.host.wall_clock() + NEAR_THE_CLOSE);
         !is_idle || now.since(last_probe) >= IDLE_PROBE_PAUSE
     }
 

@@ -20,7 +20,7 @@ impl Client {
             return None;
         }
         let mut window = open;
-        while calendar.close_of(window, self.program()) <= self.0.host.now()
+        while calendar.close_of(window, self.program()) <= self.0.host.wall_clock()
             && window.next(stages).round < open.round + OPEN_ROUNDS
             && calendar.retired_before(window.next(stages).round).is_none()
         {

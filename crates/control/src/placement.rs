@@ -10,7 +10,7 @@
 //!   Before such a move we give notice, and if the way is not clear we withdraw it for a random time.
 //!   It also waits until the shard is served where it is: after two moves in a row, no disk has all of it.
 
-use bulkhead_primitives::{DeploymentId, Time};
+use bulkhead_primitives::{DeploymentId, Instant};
 use rand::{Rng, RngExt};
 use serde::{Deserialize, Serialize};
 use std::{
@@ -38,7 +38,7 @@ pub(crate) enum Health {
 
 /// What is known when shards are placed.
 pub(crate) struct Survey<'a> {
-    pub now: Time,
+    pub now: Instant,
     /// The configured ones first, in their order.
     pub workers: &'a [(&'a str, Health)],
     /// Whether the shard can move without leaving it short of operators.
@@ -86,12 +86,12 @@ pub(crate) struct Mover {
     /// Long enough for what we say to reach every peer, as a rule.
     notice: Duration,
     leaving: BTreeSet<Post>,
-    due: Time,
+    due: Instant,
 }
 
 impl Mover {
     pub fn new(notice: Duration) -> Self {
-        Self { notice, leaving: BTreeSet::new(), due: Time::default() }
+        Self { notice, leaving: BTreeSet::new(), due: Instant::default() }
     }
 
     /// If so, peers must be told that we do not serve it.
@@ -143,7 +143,7 @@ mod tests {
     ) -> Vec<usize> {
         let mut layout = Layout::default();
         let first = Survey {
-            now: Time::default(),
+            now: Instant::default(),
             workers: &[("a", Awaited), ("b", Alive)],
             may_move: &|_| true,
             is_at_home: &|_| true,
@@ -153,7 +153,7 @@ mod tests {
         let (mut mover, mut random) = (Mover::new(Duration::from_secs(1)), StdRng::from_seed([0; 32]));
         for second in 0..20 {
             let survey = Survey {
-                now: Time::default() + Duration::from_secs(second),
+                now: Instant::default() + Duration::from_secs(second),
                 workers,
                 may_move: &|_| may_move,
                 is_at_home: &|_| is_at_home,

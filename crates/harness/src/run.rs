@@ -277,7 +277,7 @@ impl Audience {
                 _ => {}
             }
             self.progress.note(&happening);
-            self.history.note(host.now(), happening);
+            self.history.note(host.wall_clock(), happening);
         })
     }
 }

@@ -2,7 +2,7 @@
 //! supply a world, real or simulated, or who tamper with one.
 
 use crate::LinkKind;
-use bulkhead_primitives::{PublicKey, SecretKey, Time};
+use bulkhead_primitives::{Instant, PublicKey, SecretKey, Time};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use std::{
@@ -32,8 +32,8 @@ pub enum Pool {
 }
 
 pub trait Scheduler: Send + Sync {
-    fn now(&self) -> Time;
-    fn stopwatch(&self) -> Duration;
+    fn now(&self) -> Instant;
+    fn wall_clock(&self) -> Time;
     fn sleep(&self, span: Duration) -> Sleep;
     fn spawn(&self, pool: Pool, task: BoxFuture<'static, ()>);
     fn parallelism(&self) -> usize;

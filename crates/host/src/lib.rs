@@ -3,7 +3,8 @@
 //! Code that touches the world through a [`Host`] alone is deterministic given that host, so the very
 //! same code runs on a machine ([`Runtime`]) and in the seeded simulator. What a host promises:
 //!
-//! - **Time** may be wrong by any amount, and a node may stand still for any length of it.
+//! - **The wall clock** may be wrong by any amount, and may jump. The monotonic clock does not. A node may stand
+//!   still for any length of time.
 //! - **Tasks** stop when their [`Task`] is dropped. Heavy ones have threads of their own, so that they
 //!   never keep a receipt or a vote waiting.
 //! - **A [`Journal`]** holds, after any crash, a prefix of what was appended that includes all that
@@ -35,7 +36,7 @@ pub use real::{Duplex, PlainListener, Resolver, Runtime, Threads, open_file_limi
 pub use task::{Task, Tasks};
 
 use backend::{Backends, Pool, Sleep};
-use bulkhead_primitives::Time;
+use bulkhead_primitives::{Instant, Time};
 use rand::SeedableRng;
 use std::{
     sync::{
@@ -68,13 +69,14 @@ impl Host {
         &self.0.backends
     }
 
-    pub fn now(&self) -> Time {
+    /// The monotonic clock, for every interval and deadline.
+    pub fn now(&self) -> Instant {
         self.backends().scheduler.now()
     }
 
-    /// The time since some moment before this process began. Setting the clock does not change it.
-    pub fn stopwatch(&self) -> Duration {
-        self.backends().scheduler.stopwatch()
+    /// Only for closes, and for what people read.
+    pub fn wall_clock(&self) -> Time {
+        self.backends().scheduler.wall_clock()
     }
 
     /// The span counts from this call, not from the first poll.
@@ -82,17 +84,30 @@ impl Host {
         self.backends().scheduler.sleep(span)
     }
 
-    /// Once this ends, [`Self::now`] has reached `moment`. It may be [`Time::NEVER`].
-    pub fn sleep_until(&self, moment: Time) -> Sleep {
-        // The clock can be set while we sleep, so we look at it again now and then.
-        const LONGEST_NAP: Duration = Duration::from_secs(10);
+    /// Once this ends, [`Self::now`] has reached `moment`. It may be [`Instant::NEVER`].
+    pub fn sleep_until(&self, moment: Instant) -> Sleep {
+        if moment == Instant::NEVER {
+            return Box::pin(std::future::pending());
+        }
         let host = self.clone();
         Box::pin(async move {
-            if moment == Time::NEVER {
-                return std::future::pending().await;
-            }
             while host.now() < moment {
-                host.sleep(moment.since(host.now()).min(LONGEST_NAP)).await;
+                host.sleep(moment.since(host.now())).await;
+            }
+        })
+    }
+
+    /// Once this ends, [`Self::wall_clock`] has shown `moment`, which may be [`Time::NEVER`].
+    pub fn sleep_until_wall_clock(&self, moment: Time) -> Sleep {
+        // The clock can be set while we sleep, so we look at it again now and then.
+        const LONGEST_NAP: Duration = Duration::from_secs(1);
+        if moment == Time::NEVER {
+            return Box::pin(std::future::pending());
+        }
+        let host = self.clone();
+        Box::pin(async move {
+            while host.wall_clock() < moment {
+                host.sleep(moment.since(host.wall_clock()).min(LONGEST_NAP)).await;
             }
         })
     }

@@ -1,24 +1,24 @@
 //! Keeps one peer's flood from taking the time that is meant for the others.
 
-use bulkhead_primitives::Time;
+use bulkhead_primitives::Instant;
 use std::{collections::BTreeMap, time::Duration};
 
 /// Counts what is used under each key, and starts again with each period. Keys must be few.
 pub struct Ration<Key> {
     period: Duration,
-    began: Time,
+    began: Instant,
     used: BTreeMap<Key, usize>,
 }
 
 impl<Key: Ord> Ration<Key> {
     pub fn new(period: Duration) -> Self {
-        Self { period, began: Time::default(), used: BTreeMap::new() }
+        Self { period, began: Instant::default(), used: BTreeMap::new() }
     }
 
     /// Counts `amount`, and says whether the key is still within `limit`.
     #[must_use]
-    pub fn take(&mut self, now: Time, key: Key, amount: usize, limit: usize) -> bool {
-        if now < self.began || now >= self.began + self.period {
+    pub fn take(&mut self, now: Instant, key: Key, amount: usize, limit: usize) -> bool {
+        if now >= self.began + self.period {
             self.began = now;
             self.used.clear();
         }
@@ -34,7 +34,7 @@ mod tests {
 
     #[test]
     fn a_key_that_is_over_its_limit_waits_alone_for_the_next_period() {
-        let (period, now) = (Duration::from_secs(1), Time::default());
+        let (period, now) = (Duration::from_secs(1), Instant::default());
         let mut ration = Ration::new(period);
         assert_eq!([0, 0, 0, 1].map(|key| ration.take(now, key, 1, 2)), [true, true, false, true]);
         assert!(ration.take(now + period, 0, 2, 2));

@@ -45,7 +45,7 @@ impl Intake {
     /// As of the last [`Intake::set_time`].
     pub fn pace(&self) -> Pace {
         let close = self.outages.close;
-        let time_left = close.since(self.outages.now);
+        let time_left = close.since(self.outages.clock);
         // Without a clock the window closes when the last bid is saved, so every wait would delay the result.
         let has_clock = close != Time::NEVER;
         if !has_clock || !self.is_receipting() || time_left <= PROMPT_SPAN {

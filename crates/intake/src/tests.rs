@@ -1,7 +1,7 @@
 //! Seven intakes, a log and some bidders, wired together by hand.
 
 use super::*;
-use bulkhead_primitives::{Time, Window};
+use bulkhead_primitives::{Instant, Time, Window};
 use bulkhead_protocol::{
     fixtures::{self, party},
     ledger::Entry,
@@ -515,7 +515,7 @@ fn an_operator_that_waits_for_a_move_neither_seals_nor_gives_receipts() {
     ledger.apply(&fixtures::motion(&ledger, Change::Reschedule { deployment: 0, schedule })).unwrap();
     let mut bench = Bench::on(ledger, 0);
     let alone = &mut bench.nodes[0].intake;
-    alone.set_time(close, &bench.ledger);
+    alone.set_time(Instant::default(), close, &bench.ledger);
     alone.close_by_clock(&bench.ledger);
 
     let late = bench.sheet(0, 1);

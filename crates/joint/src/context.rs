@@ -6,7 +6,7 @@ use crate::{
     wire::{Message, Series},
 };
 use bulkhead_host::Host;
-use bulkhead_primitives::{Committee, OperatorId, Roster, SecretKey, Shard, Signed, Statement, Time};
+use bulkhead_primitives::{Committee, Instant, OperatorId, Roster, SecretKey, Shard, Signed, Statement};
 use bulkhead_sharing::{BlockName, Evidence, Seeds, Shape, triples::Block};
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -40,7 +40,7 @@ struct Peer {
     /// It has spoilt an attempt to unfold, perhaps with a wrong hash, which proves nothing to anyone else.
     suspect: bool,
     credit_bytes: u64,
-    credited_at: Time,
+    credited_at: Instant,
 }
 
 impl Context {

@@ -9,7 +9,7 @@ use crate::{
     supply::Supply,
     wire::{Part, Series},
 };
-use bulkhead_primitives::{OperatorId, Time};
+use bulkhead_primitives::{Instant, OperatorId};
 use bulkhead_sharing::{Shape, Template, triples::Corrections};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -90,7 +90,7 @@ pub struct Pool {
     /// How many unstarted blocks we keep messages for on each peer's word.
     early_blocks: Each<u32>,
     /// When the blocks that were started so far will have had their share of the link.
-    link_free_at: Time,
+    link_free_at: Instant,
     hope: Hope,
     evaluating: bool,
 }
@@ -211,7 +211,7 @@ impl Pool {
     }
 
     /// Starts wanted blocks as far as the pace allows. Returns when to go on, if any could be started then.
-    fn start_wanted_blocks(&mut self, turn: Turn) -> Option<Time> {
+    fn start_wanted_blocks(&mut self, turn: Turn) -> Option<Instant> {
         let depth = self.pace(turn.context).depth;
         loop {
             // The series that has the least part of what it wants goes first, so that all fill together.

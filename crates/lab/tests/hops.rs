@@ -72,10 +72,10 @@ impl Meddler for Observer {
             Message::Note(Note::Intake(window, Intake::WantSheets(_)))
                 if window.round == ROUND && !seen.faulty.contains(&insider.me) =>
             {
-                seen.fetches.push(insider.host.now());
+                seen.fetches.push(insider.host.wall_clock());
             }
             Message::Report(Report::Computed(cleared)) if cleared.shard.window.round == ROUND => {
-                seen.computed.entry((insider.me, cleared.shard.index)).or_insert(insider.host.now());
+                seen.computed.entry((insider.me, cleared.shard.index)).or_insert(insider.host.wall_clock());
             }
             _ => {}
         }
@@ -89,7 +89,7 @@ impl Meddler for Observer {
         {
             let mut seen = self.0.lock();
             let view = seen.view;
-            seen.agreed.entry(insider.me).or_insert((insider.host.now(), view));
+            seen.agreed.entry(insider.me).or_insert((insider.host.wall_clock(), view));
         }
         vec![message]
     }
@@ -134,7 +134,7 @@ async fn make_trouble(cluster: &Cluster, trouble: Trouble, close: Time, seen: &M
         Trouble::Slow => (Duration::from_secs(1), 2),
         Trouble::Stalling(leaders) => (Duration::ZERO, leaders),
     };
-    cluster.world.host().sleep_until(close - lead_time).await;
+    cluster.world.host().sleep_until_wall_clock(close - lead_time).await;
     let view = seen.lock().view;
     let faulty: Vec<_> = (view..view + leaders).map(|view| leader(Committee::Seven, view)).collect();
     seen.lock().faulty = faulty.clone();
@@ -175,7 +175,7 @@ fn count(name: &str, hop: Duration, shards: u16, trouble: Trouble) -> Count {
         });
         close = Time { unix_micros: first_close.await } + period;
         make_trouble(cluster, trouble, close, &seen).await;
-        cluster.world.host().sleep_until(close + Duration::from_secs(1)).await;
+        cluster.world.host().sleep_until_wall_clock(close + Duration::from_secs(1)).await;
         let faulty = seen.lock().faulty.clone();
         for node in faulty.iter().flat_map(|operator| cluster.nodes_of(*operator)) {
             if !cluster.machine(&Member::Node(node)).is_up() {

@@ -20,7 +20,7 @@ struct Observer(Arc<Mutex<Vec<Time>>>);
 impl Meddler for Observer {
     fn outgoing(&mut self, insider: &mut Insider, _: &Line, message: Message) -> Vec<Message> {
         if insider.me == OperatorId(0) && matches!(message, Message::Log(Log::Pulse(_))) {
-            self.0.lock().push(insider.host.now());
+            self.0.lock().push(insider.host.wall_clock());
         }
         vec![message]
     }
@@ -44,9 +44,9 @@ fn the_log_rests_only_while_all_is_well_and_the_close_is_far() {
         close = Time { unix_micros: first_close.await };
         let nodes = cluster.nodes_of(OperatorId(3));
         let machines: Vec<_> = nodes.map(|node| cluster.machine(&Member::Node(node))).collect();
-        cluster.world.host().sleep_until(close - Duration::from_secs(48)).await;
+        cluster.world.host().sleep_until_wall_clock(close - Duration::from_secs(48)).await;
         machines.iter().for_each(|machine| machine.pause());
-        cluster.world.host().sleep_until(close - Duration::from_secs(40)).await;
+        cluster.world.host().sleep_until_wall_clock(close - Duration::from_secs(40)).await;
         machines.iter().for_each(|machine| machine.resume());
     };
     stage(0, scenario, script).unwrap();

@@ -53,7 +53,7 @@ impl<'a> Clock<'a> {
     async fn at(&self, seconds: f64) {
         let distance = Duration::from_secs_f64(seconds.abs());
         let moment = if seconds < 0.0 { self.close - distance } else { self.close + distance };
-        self.cluster.world.host().sleep_until(moment).await;
+        self.cluster.world.host().sleep_until_wall_clock(moment).await;
     }
 }
 
@@ -413,7 +413,7 @@ fn one_wrong_clock_and_two_cheaters_do_not_choose_the_new_close() {
         };
         let mut scenario = scenario(1);
         scenario.cheats = [0, 1].map(|operator| (OperatorId(operator), vec![Cheat::FalseOutage])).into();
-        scenario.faults.push(Fault::Skew);
+        scenario.faults.push(Fault::ClockJump);
         assert_ne!(moves(&stage(0, scenario, script).unwrap()), []);
     }
 }

@@ -35,6 +35,11 @@ fn seeds_with_programs_for_slow_networks_keep_every_promise() {
 }
 
 #[test]
+fn seeds_whose_clocks_may_jump_by_hours_keep_every_promise() {
+    passes(3_000_000..3_000_006);
+}
+
+#[test]
 fn so_does_one_with_all_640_bidders() {
     simulate(1, Size::AllBidders).unwrap();
 }

@@ -2,7 +2,7 @@
 
 use crate::{BLOCK_BYTES_MAX, Block, ConsensusEpoch, Final, Place, View};
 use bulkhead_host::{Limits, LinkKind};
-use bulkhead_primitives::Time;
+use bulkhead_primitives::Instant;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -32,7 +32,7 @@ pub enum Message {
     Finals(Vec<Final>),
     Pulse(Pulse),
     /// The answer to the pulse that was sent at this time.
-    Echo(Time),
+    Echo(Instant),
 }
 
 pub(crate) const RATION_PERIOD: Duration = Duration::from_millis(100);
@@ -63,7 +63,7 @@ pub enum Channel {
 /// The only thing that an idle log sends.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pulse {
-    pub sent: Time,
+    pub sent: Instant,
     pub tip: View,
     /// The view that my engine is in; `None` if I only follow.
     pub view: Option<View>,

@@ -21,7 +21,7 @@
 //! two turns nothing is guessed any more.
 
 use crate::{Timing, View, leader, peers::RoundTrips};
-use bulkhead_primitives::{Committee, OperatorId, Time};
+use bulkhead_primitives::{Committee, Instant, OperatorId};
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
@@ -39,11 +39,11 @@ pub(crate) struct Pace {
     /// Ticks given in this view.
     ticks: u32,
     /// When we last ticked, in whichever view.
-    ticked: Time,
+    ticked: Instant,
     /// When the span that ends with the next tick began; `None` while there is no work.
-    waiting_since: Option<Time>,
+    waiting_since: Option<Instant>,
     /// When the work began, or a block last became final if that is later.
-    working_since: Option<Time>,
+    working_since: Option<Instant>,
     /// Whether we had to tick, with work undone, in the view before this one.
     follows_failure: bool,
     /// Views left with work undone since a block last became final.
@@ -67,11 +67,11 @@ struct Drought {
 /// What the pace depends on.
 #[derive(Clone, Copy)]
 pub(crate) struct Outlook {
-    pub now: Time,
+    pub now: Instant,
     pub has_work: bool,
     pub has_block: bool,
     pub leader_is_suspect: bool,
-    pub leader_last_voted: Time,
+    pub leader_last_voted: Instant,
     /// How many peers are in no state to vote, not counting those who have given up on this view.
     pub absent: usize,
     pub round_trips: RoundTrips,
@@ -84,7 +84,7 @@ impl Pace {
             timing,
             view,
             ticks: 0,
-            ticked: Time::default(),
+            ticked: Instant::default(),
             waiting_since: None,
             working_since: None,
             follows_failure: false,
@@ -174,12 +174,12 @@ impl Pace {
     }
 
     /// Whether to tick now. If not, when to ask again at the latest.
-    pub fn poll(&mut self, outlook: Outlook) -> Result<(), Time> {
+    pub fn poll(&mut self, outlook: Outlook) -> Result<(), Instant> {
         let Outlook { now, has_work, .. } = outlook;
         // `min` is for a clock that was set back.
         self.waiting_since = has_work.then(|| self.waiting_since.map_or(now, |since| since.min(now)));
         self.working_since = has_work.then(|| self.working_since.map_or(now, |since| since.min(now)));
-        let due = self.waiting_since.map_or(Time::NEVER, |since| since + self.span(outlook));
+        let due = self.waiting_since.map_or(Instant::NEVER, |since| since + self.span(outlook));
         if !self.is_hopeless(outlook) && now < due {
             return Err(due);
         }
@@ -239,11 +239,11 @@ mod tests {
     use super::*;
 
     const IDLE: Outlook = Outlook {
-        now: Time { unix_micros: 0 },
+        now: Instant::LONG_AGO,
         has_work: false,
         has_block: false,
         leader_is_suspect: false,
-        leader_last_voted: Time::NEVER,
+        leader_last_voted: Instant::NEVER,
         absent: 0,
         round_trips: RoundTrips { shortest: Duration::ZERO, longest: Duration::ZERO },
     };
@@ -256,10 +256,10 @@ mod tests {
     #[test]
     fn an_idle_log_ticks_only_to_get_past_a_suspect() {
         let mut pace = pace();
-        assert_eq!(pace.poll(IDLE), Err(Time::NEVER));
+        assert_eq!(pace.poll(IDLE), Err(Instant::NEVER));
         let suspicious = Outlook { leader_is_suspect: true, ..IDLE };
         assert_eq!(pace.poll(suspicious), Ok(()));
-        assert_eq!(pace.poll(suspicious), Err(Time::NEVER));
+        assert_eq!(pace.poll(suspicious), Err(Instant::NEVER));
     }
 
     #[test]

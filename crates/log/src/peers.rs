@@ -3,7 +3,7 @@
 //! All of this is hearsay and guesswork. It steers timeouts and nothing else.
 
 use crate::{Channel, ConsensusEpoch, PeerStatus, Timing, View};
-use bulkhead_primitives::{Committee, OperatorId, Time};
+use bulkhead_primitives::{Committee, Instant, OperatorId};
 use bytes::Bytes;
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -35,14 +35,14 @@ pub(crate) struct Peer {
     pub voting: bool,
     pub last_vote: Option<Bytes>,
     /// When that came.
-    pub last_voted: Time,
+    pub last_voted: Instant,
     /// Its latest frames for an engine that we have not started.
     pub early_frames: VecDeque<(ConsensusEpoch, Channel, Bytes)>,
     /// The latest first. Empty while there is no connection.
     round_trips: VecDeque<Duration>,
-    pulsed: Time,
-    silent_since: Option<Time>,
-    shunned_until: Time,
+    pulsed: Instant,
+    silent_since: Option<Instant>,
+    shunned_until: Instant,
 }
 
 impl Peer {
@@ -53,12 +53,12 @@ impl Peer {
         self.early_frames.push_back((epoch, channel, frame));
     }
 
-    pub fn pulsed(&mut self, now: Time) {
+    pub fn pulsed(&mut self, now: Instant) {
         self.pulsed = now;
         self.silent_since.get_or_insert(now);
     }
 
-    pub fn echoed(&mut self, sent: Time, now: Time) {
+    pub fn echoed(&mut self, sent: Instant, now: Instant) {
         self.round_trips.push_front(now.since(sent));
         self.round_trips.truncate(SAMPLES);
         self.silent_since = (sent < self.pulsed).then_some(self.pulsed);
@@ -69,22 +69,21 @@ impl Peer {
         self.voting = false;
     }
 
-    pub fn shun(&mut self, now: Time) {
+    pub fn shun(&mut self, now: Instant) {
         self.shunned_until = now + SHUNNED_FOR;
     }
 
-    pub fn is_shunned(&self, now: Time) -> bool {
-        // The upper bound is for a clock that was set back.
-        now < self.shunned_until && self.shunned_until <= now + SHUNNED_FOR
+    pub fn is_shunned(&self, now: Instant) -> bool {
+        now < self.shunned_until
     }
 
-    fn round_trip(&self, now: Time) -> Option<Duration> {
+    fn round_trip(&self, now: Instant) -> Option<Duration> {
         let silence = self.silent_since.map_or(Duration::ZERO, |since| now.since(since));
         Some(silence.max(*self.round_trips.front()?))
     }
 
     /// How long a vote from this peer would take, as things stand.
-    fn lateness(&self, now: Time) -> Duration {
+    fn lateness(&self, now: Instant) -> Duration {
         self.round_trip(now).filter(|_| self.voting && !self.is_shunned(now)).unwrap_or(Duration::MAX)
     }
 }
@@ -125,7 +124,7 @@ impl Peers {
     }
 
     /// Whether an operator is far later than a quorum is. By construction at most t are.
-    pub fn is_suspect(&self, operator: OperatorId, now: Time) -> bool {
+    pub fn is_suspect(&self, operator: OperatorId, now: Instant) -> bool {
         let usual = self.slowest_needed(self.peers.values().map(|peer| peer.lateness(now)));
         let limit = usual.unwrap_or(Duration::MAX).saturating_mul(2).saturating_add(4 * self.timing.slack);
         self.peers.get(&operator).is_some_and(|peer| peer.lateness(now) > limit)
@@ -138,7 +137,7 @@ impl Peers {
         spans.get(self.committee.quorum() - 2).copied()
     }
 
-    pub fn status(&self, now: Time) -> Vec<PeerStatus> {
+    pub fn status(&self, now: Instant) -> Vec<PeerStatus> {
         let describe = |(&operator, peer): (&OperatorId, &Peer)| PeerStatus {
             operator,
             tip: peer.tip,

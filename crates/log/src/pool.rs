@@ -4,7 +4,7 @@
 //! refilled, so a flood crowds out nobody and grows the log only slowly.
 
 use crate::{BLOCK_BYTES_MAX, ENTRY_BYTES_MAX, Final, View, block::weight};
-use bulkhead_primitives::{Committee, Digest, OperatorId, Time};
+use bulkhead_primitives::{Committee, Digest, Instant, OperatorId};
 use bytes::Bytes;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -31,7 +31,7 @@ struct Account {
     bytes: usize,
     /// Bytes taken and not yet made good by the passing of time.
     debt: usize,
-    refilled: Time,
+    refilled: Instant,
 }
 
 struct Waiting {
@@ -56,7 +56,7 @@ impl Pool {
 
     /// Takes an entry that its sender, whose log ends at `tip`, has not seen final. Returns false if the
     /// entry is over a limit.
-    pub fn add(&mut self, from: OperatorId, tip: View, entry: Bytes, now: Time) -> bool {
+    pub fn add(&mut self, from: OperatorId, tip: View, entry: Bytes, now: Instant) -> bool {
         let (digest, weight) = (entry_digest(&entry), weight(&entry));
         let account = &mut self.accounts[from.index()];
         let settled = self.settled.get(&digest).copied().unwrap_or(self.forgotten);
@@ -171,9 +171,9 @@ mod tests {
     fn late_gossip_does_not_bring_an_entry_back_but_a_new_submission_does() {
         let (mut pool, entry) = (Pool::new(Committee::Seven, ME), Bytes::from_static(b"seal"));
         pool.settle(&settled_at(5, vec![entry.clone()]));
-        pool.add(PEER, 4, entry.clone(), Time::default());
+        pool.add(PEER, 4, entry.clone(), Instant::default());
         assert_eq!(pool.len(), 0);
-        pool.add(PEER, 5, entry, Time::default());
+        pool.add(PEER, 5, entry, Instant::default());
         assert_eq!(pool.len(), 1);
     }
 
@@ -190,15 +190,15 @@ mod tests {
     fn a_flood_is_cut_off_and_crowds_out_nobody() {
         let mut pool = Pool::new(Committee::Seven, ME);
         let junk = |index: u8| Bytes::from(vec![index; ENTRY_BYTES_MAX]);
-        let taken = (0..100).filter(|&index| pool.add(FLOODER, 0, junk(index), Time::default())).count();
+        let taken = (0..100).filter(|&index| pool.add(FLOODER, 0, junk(index), Instant::default())).count();
         assert_eq!(taken, ACCOUNT_BYTES_MAX / weight(&junk(0)));
 
         let seal = Bytes::from_static(b"seal");
-        assert!(pool.add(PEER, 0, seal.clone(), Time::default()));
+        assert!(pool.add(PEER, 0, seal.clone(), Instant::default()));
         assert!(pool.fill_block(Vec::new(), BTreeSet::new()).contains(&seal));
 
         pool.settle(&settled_at(1, (0..100).map(junk).collect()));
-        assert!(!pool.add(FLOODER, 1, junk(200), Time::default()), "only time refills an account");
-        assert!(pool.add(FLOODER, 1, junk(200), Time { unix_micros: 5_000_000 }));
+        assert!(!pool.add(FLOODER, 1, junk(200), Instant::default()), "only time refills an account");
+        assert!(pool.add(FLOODER, 1, junk(200), Instant::LONG_AGO + std::time::Duration::from_secs(5)));
     }
 }

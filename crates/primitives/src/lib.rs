@@ -10,9 +10,11 @@ pub mod merkle;
 mod names;
 mod outcome;
 mod signed;
+mod time;
 
 pub use digest::Digest;
 pub use keys::{BadKey, PublicKey, SecretKey, Signature, verify_together};
-pub use names::{AuctionId, Committee, DeploymentId, Epoch, OperatorId, Party, Shard, Time, Window};
+pub use names::{AuctionId, Committee, DeploymentId, Epoch, OperatorId, Party, Shard, Window};
 pub use outcome::Outcome;
 pub use signed::{Certificate, Roster, Signed, Statement};
+pub use time::{Instant, Time};

@@ -1,11 +1,7 @@
-//! Who, when and where.
+//! Who and where.
 
 use serde::{Deserialize, Serialize};
-use std::{
-    fmt,
-    ops::{Add, Sub},
-    time::Duration,
-};
+use std::fmt;
 
 /// An operator's place in the committee, from 0.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -148,41 +144,5 @@ pub struct Shard {
 impl fmt::Display for Shard {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         write!(f, "{}-{}", self.window, self.index)
-    }
-}
-
-/// A moment by somebody's clock. Time decides when things are tried, never what is true.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-#[serde(transparent)]
-pub struct Time {
-    pub unix_micros: u64,
-}
-
-impl Time {
-    pub const NEVER: Self = Self { unix_micros: u64::MAX };
-
-    /// Zero if `earlier` is later.
-    pub fn since(self, earlier: Self) -> Duration {
-        Duration::from_micros(self.unix_micros.saturating_sub(earlier.unix_micros))
-    }
-}
-
-fn micros(span: Duration) -> u64 {
-    span.as_micros().try_into().unwrap_or(u64::MAX)
-}
-
-impl Add<Duration> for Time {
-    type Output = Self;
-
-    fn add(self, span: Duration) -> Self {
-        Self { unix_micros: self.unix_micros.saturating_add(micros(span)) }
-    }
-}
-
-impl Sub<Duration> for Time {
-    type Output = Self;
-
-    fn sub(self, span: Duration) -> Self {
-        Self { unix_micros: self.unix_micros.saturating_sub(micros(span)) }
     }
 }

@@ -95,7 +95,7 @@ impl World {
     }
 
     pub fn now(&self) -> Time {
-        self.outside.now()
+        self.outside.wall_clock()
     }
 
     pub fn elapsed(&self) -> Duration {

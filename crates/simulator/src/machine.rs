@@ -10,7 +10,7 @@ use bulkhead_host::{
     Host,
     backend::{Backends, Pool, Scheduler, Sleep},
 };
-use bulkhead_primitives::Time;
+use bulkhead_primitives::{Instant, Time};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rand::RngExt;
@@ -25,6 +25,8 @@ use std::{
 /// When every simulation starts: early in 2027.
 const START: Time = Time { unix_micros: 1_800_000_000_000_000 };
 /// A heavy task may have to wait for a thread.
+/// What the monotonic clocks show at the start.
+const UPTIME: Duration = Duration::from_secs(1 << 30);
 const HEAVY_WAIT_MAX: Duration = Duration::from_millis(2);
 
 #[derive(Clone)]
@@ -169,13 +171,13 @@ struct Core {
 }
 
 impl Scheduler for Core {
-    fn now(&self) -> Time {
+    fn wall_clock(&self) -> Time {
         let Time { unix_micros } = START + self.executor.elapsed();
         Time { unix_micros: unix_micros.saturating_add_signed(self.skew_micros.load(Relaxed)) }
     }
 
-    fn stopwatch(&self) -> Duration {
-        self.executor.elapsed()
+    fn now(&self) -> Instant {
+        Instant::LONG_AGO + UPTIME + self.executor.elapsed()
     }
 
     fn sleep(&self, span: Duration) -> Sleep {

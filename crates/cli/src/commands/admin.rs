@@ -264,7 +264,7 @@ impl Office {
             "give --first-close, the same as the others do"
         );
         let first_close = clock.first_close.map(|seconds| Time::default() + Duration::from_secs(seconds));
-        Ok(Schedule { round, close: first_close.unwrap_or(self.host.now() + period), period })
+        Ok(Schedule { round, close: first_close.unwrap_or(self.host.wall_clock() + period), period })
     }
 }
 

@@ -110,9 +110,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let (mut config, _lock) = home::open(&home)?;
     let runtime = Runtime::new(Threads { light: 1, heavy: 1 })?;
     let host = runtime.host(&home);
-    let started = host.now();
+    let started = host.wall_clock();
     let clock = host.clone();
-    config.observer = Some(Arc::new(move |_, event| tell_of_move(&event, clock.now())));
+    config.observer = Some(Arc::new(move |_, event| tell_of_move(&event, clock.wall_clock())));
     runtime.block_on(async {
         let client = host.timeout(patience, Client::start(host.clone(), config)).await;
         let client = client.context("too few operators answer; is the cluster running?")??;
@@ -188,7 +188,7 @@ impl Bidder {
         // Windows that have closed since then are agreed by now, so the calendar has moved past them.
         while window.round > 0 {
             let previous = Window { round: window.round - 1, ..window };
-            if !(moment..=self.host.now()).contains(&close_of(previous)) {
+            if !(moment..=self.host.wall_clock()).contains(&close_of(previous)) {
                 break;
             }
             window = previous;
@@ -212,7 +212,7 @@ impl Bidder {
     async fn auctions(&self) -> Result<()> {
         let interface = self.interface();
         let calendar = self.patiently(self.client.calendar()).await?;
-        let mut window = self.window_at(&calendar, self.last_stage(), self.host.now());
+        let mut window = self.window_at(&calendar, self.last_stage(), self.host.wall_clock());
         let round = self.round.unwrap_or(window.round);
         window.round = round;
         check_not_retired(&calendar, round)?;
@@ -222,7 +222,7 @@ impl Bidder {
         let program = self.client.program();
         for (auction, words) in listing {
             let close = calendar.close_of_shard(window.shard(program.shard_of(auction)), program);
-            let closes_in_s = (close != Time::NEVER).then(|| close.since(self.host.now()).as_secs());
+            let closes_in_s = (close != Time::NEVER).then(|| close.since(self.host.wall_clock()).as_secs());
             let parameters = interface.words_to_json(&interface.parameter_shape(), &words);
             print_line(
                 json!({"round": round, "auction": auction, "parameters": parameters, "closes_in_s": closes_in_s}),

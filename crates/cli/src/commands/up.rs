@@ -145,8 +145,11 @@ impl Arguments {
         let admitted = admin.change(Change::Admit { deployment, bidders }).await;
         admitted.context("cannot admit the bidders; was --members another number the first time?")?;
         if let Some(period) = self.period {
-            let schedule =
-                Schedule { round: open_round(admin, deployment).await, close: host.now() + period, period };
+            let schedule = Schedule {
+                round: open_round(admin, deployment).await,
+                close: host.wall_clock() + period,
+                period,
+            };
             admin.change(Change::Reschedule { deployment, schedule }).await?;
         }
         Ok(deployment)

@@ -18,7 +18,7 @@ use crate::{
     placement::Post,
     vault::Contents,
 };
-use bulkhead_primitives::{Digest, Epoch, OperatorId, Shard, Statement, Time, Window};
+use bulkhead_primitives::{Digest, Epoch, Instant, OperatorId, Shard, Statement, Window};
 use bulkhead_protocol::{
     genesis::{NewEpoch, Unanimous},
     ledger::{Deployment, Entry, Ledger},
@@ -35,9 +35,9 @@ pub(super) struct Epochs {
     /// Complete, and checked against the log.
     pub held: BTreeMap<Epoch, Seeds>,
     /// When we first saw the log's epoch.
-    began: Time,
+    began: Instant,
     /// When we last added to the ages of unused epochs, and how much we have added since we saved them.
-    aged: Time,
+    aged: Instant,
     unsaved: Duration,
     /// The first epoch that each peer says it has not erased.
     peers_keep_from: BTreeMap<OperatorId, Epoch>,
@@ -58,7 +58,7 @@ struct Renewal {
 }
 
 impl Epochs {
-    pub fn new(now: Time) -> Self {
+    pub fn new(now: Instant) -> Self {
         Self {
             held: BTreeMap::new(),
             began: now,
@@ -254,7 +254,7 @@ impl Node {
     }
 
     /// Where nothing is deployed, no worker is missed.
-    fn a_quorum_has_workers(&self, now: Time) -> bool {
+    fn a_quorum_has_workers(&self, now: Instant) -> bool {
         let ours = self.own_standings();
         let recent = self.standings.values().filter(|(heard, _)| now.since(*heard) <= PEER_SILENCE_MAX);
         let all = recent.map(|(_, theirs)| theirs).chain([&ours]);

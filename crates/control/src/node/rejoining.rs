@@ -17,7 +17,7 @@ use super::{Node, workers::posts};
 use crate::Error;
 use bulkhead_host::Host;
 use bulkhead_log::{ConsensusEpoch, View};
-use bulkhead_primitives::{Signed, Time};
+use bulkhead_primitives::{Instant, Signed};
 use bulkhead_protocol::{
     admin::Phase,
     folder::Role,
@@ -35,7 +35,7 @@ pub(super) struct Rejoin {
     lives: Vec<Life>,
     announced: Option<Life>,
     /// Since when we have been level with a quorum.
-    level_since: Option<Time>,
+    level_since: Option<Instant>,
     /// How many deployments there were when the log recorded this life; `None` until it has.
     deployments_before: Option<usize>,
     /// We have waited out the grace period, and vote on the strength of our own disk.
@@ -207,7 +207,7 @@ impl Node {
                 "the log cannot move without us, so we trust our own disk"
             );
             let address = self.seat.config.cluster.operators[self.seat.me.index()].control.clone();
-            self.note_grace(address, now.unix_micros).await?;
+            self.note_grace(address, self.seat.host.wall_clock().unix_micros).await?;
             self.rejoin.has_grace = true;
             self.vote_if_entitled();
         }
@@ -215,13 +215,13 @@ impl Node {
     }
 
     /// When we go on with our own disk, if we are waiting for that.
-    pub(super) fn grace_ends(&self) -> Time {
+    pub(super) fn grace_ends(&self) -> Instant {
         if self.rejoin.voting || self.vault.contents.rebuilding {
-            return Time::NEVER;
+            return Instant::NEVER;
         }
         match (self.rejoin.level_since, self.seat.config.policy.grace()) {
             (Some(since), Some(grace)) => since + grace,
-            _ => Time::NEVER,
+            _ => Instant::NEVER,
         }
     }
 

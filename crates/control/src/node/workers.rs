@@ -9,7 +9,7 @@ use crate::{
     placement::{Health, Layout, Mover, Post, Survey},
     vault::Contents,
 };
-use bulkhead_primitives::{DeploymentId, Digest, Epoch, OperatorId, Time, Window, codec};
+use bulkhead_primitives::{DeploymentId, Digest, Epoch, Instant, OperatorId, Window, codec};
 use bulkhead_protocol::{
     admin::WorkerStatus,
     feed::{Counters, Feed, Report, Served},
@@ -40,21 +40,21 @@ pub(super) struct Workers {
     closed: BTreeSet<Window>,
     mover: Mover,
     /// When we last looked the workers over.
-    tended: Time,
-    /// By the stopwatch: when we last heard from a quorum, or else started.
-    last_in_touch: Duration,
+    tended: Instant,
+    /// When we last heard from a quorum, or else started.
+    last_in_touch: Instant,
 }
 
 struct Worker {
     address: String,
     link: Option<Caller>,
-    heard: Time,
+    heard: Instant,
     serving: BTreeSet<Post>,
     counters: Counters,
 }
 
 impl Worker {
-    fn is_alive(&self, now: Time) -> bool {
+    fn is_alive(&self, now: Instant) -> bool {
         self.link.is_some() && now.since(self.heard) < SILENCE_MAX
     }
 
@@ -83,7 +83,7 @@ impl Workers {
     pub fn new(seat: &Seat, layout: &Layout) -> Self {
         let (fresh, closed) = Default::default();
         let (mover, tended) = (Mover::new(5 * seat.pulse()), seat.host.now());
-        let last_in_touch = seat.host.stopwatch();
+        let last_in_touch = seat.host.now();
         let mut workers = Self {
             all: Vec::new(),
             waiting: Vec::new(),
@@ -100,7 +100,7 @@ impl Workers {
         workers
     }
 
-    fn enrol(&mut self, address: &str, now: Time) -> usize {
+    fn enrol(&mut self, address: &str, now: Instant) -> usize {
         self.all.iter().position(|worker| worker.address == address).unwrap_or_else(|| {
             self.all.push(Worker {
                 address: address.into(),
@@ -114,7 +114,7 @@ impl Workers {
     }
 
     /// A worker has called. New shards may be placed on it from now on, though it is not fed yet.
-    pub fn expect(&mut self, address: &str, now: Time) {
+    pub fn expect(&mut self, address: &str, now: Instant) {
         self.enrol(address, now);
     }
 
@@ -182,7 +182,7 @@ impl Workers {
         link.send(&Feed::Assign { deployment, index, served });
     }
 
-    fn health(&self, now: Time, lost_after: Duration) -> Vec<(&str, Health)> {
+    fn health(&self, now: Instant, lost_after: Duration) -> Vec<(&str, Health)> {
         // One that waits for its feed has had no chance to report.
         let is_waiting = |worker: &Worker| self.waiting.iter().any(|link| link.address == worker.address);
         let health = |worker: &Worker| match now.since(worker.heard) {
@@ -342,12 +342,12 @@ impl Node {
         if now < last || now.since(last) > SILENCE_MAX + self.seat.pulse() {
             self.workers.all.iter_mut().for_each(|worker| worker.heard = now);
         }
-        let stopwatch = self.seat.host.stopwatch();
+        let now = self.seat.host.now();
         if self.is_in_touch(now) {
-            self.workers.last_in_touch = stopwatch;
+            self.workers.last_in_touch = now;
         }
         // If we are cut off, we may have been replaced. Without ticks our workers dial again, and find out.
-        if stopwatch.saturating_sub(self.workers.last_in_touch) < CUT_OFF_AFTER {
+        if now.since(self.workers.last_in_touch) < CUT_OFF_AFTER {
             self.workers.feed(&Feed::Tick);
             self.seat_workers();
         }
@@ -379,12 +379,12 @@ impl Node {
         self.announce_homes(&moved).await
     }
 
-    fn is_in_touch(&self, now: Time) -> bool {
+    fn is_in_touch(&self, now: Instant) -> bool {
         let heard = self.standings.values().filter(|(heard, _)| now.since(*heard) < SILENCE_MAX);
         heard.count() + 1 >= self.seat.committee.quorum()
     }
 
-    fn move_shards(&mut self, now: Time) -> Vec<Post> {
+    fn move_shards(&mut self, now: Instant) -> Vec<Post> {
         let health = self.workers.health(now, Duration::from_millis(self.seat.config.policy.worker_lost_ms));
         let health: Vec<_> =
             health.into_iter().map(|(address, health)| (address.to_owned(), health)).collect();

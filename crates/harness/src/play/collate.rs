@@ -32,7 +32,7 @@ pub(super) async fn hear(play: Arc<Play>, client: Client, window: Window, focus:
     let party = client.party();
     play.tell(Happening::Results { party, published: published.clone() });
     // The clock is read last, so that the report shows no shorter a wait than the history.
-    Ok(Hearing { party, at: play.host.now(), published })
+    Ok(Hearing { party, at: play.host.wall_clock(), published })
 }
 
 /// Fails if two parties were shown different things.

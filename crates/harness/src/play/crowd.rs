@@ -162,8 +162,8 @@ impl Crowd {
             (None, schedule) => {
                 // Well before it opens, and well after the last close, so as not to disturb either.
                 let opens = schedule.map(|it| play.span(it, window(0)).0 - it.period * 2 / 3);
-                host.sleep_until(opens.unwrap_or_default()).await;
-                let preparing = play.by(host.now(), async { Ok(self.prepare(round).await) });
+                host.sleep_until_wall_clock(opens.unwrap_or_default()).await;
+                let preparing = play.by(host.wall_clock(), async { Ok(self.prepare(round).await) });
                 preparing.await.with_context(|| format!("while waiting for round {round} to open"))?
             }
         };
@@ -253,8 +253,8 @@ impl Crowd {
                     bidding.figures.close_moved_us = self.delay_of(window, close).await?.as_micros() as u64;
                     return Ok((bidding, Heard { close, results }));
                 }
-                let bidding = Bidding::sum(play.by(host.now(), bidding).await?);
-                let close = bidding.last_verdict.unwrap_or(host.now());
+                let bidding = Bidding::sum(play.by(host.wall_clock(), bidding).await?);
+                let close = bidding.last_verdict.unwrap_or(host.wall_clock());
                 play.tell(Happening::Closes { window, at: close });
                 let admin = play.admin.clone();
                 let _closing = host.spawn(async move { admin.close(window).await });
@@ -309,14 +309,14 @@ async fn bid(
         let submit = |due| submit(play.clone(), member.clone(), window, moment, due);
         under_way.push_back(match pace {
             Pace::FullSpeed => {
-                let submitted = submit(play.host.now()).await?;
+                let submitted = submit(play.host.wall_clock()).await?;
                 Either::Left(submitted.settle())
             }
             // A task of its own, so that no sheet waits for the party's earlier ones to be made.
             Pace::Clock { opens, lasts, out_of_ms } => {
                 let micros = lasts.as_micros() * u128::from(at_ms) / u128::from(out_of_ms.max(1));
                 let due = opens + Duration::from_micros(micros.try_into().unwrap_or(u64::MAX));
-                play.host.sleep_until(due).await;
+                play.host.sleep_until_wall_clock(due).await;
                 let submitting = submit(due);
                 Either::Right(play.host.spawn(async move { submitting.await?.settle().await }))
             }

@@ -193,12 +193,12 @@ impl Play {
 
     async fn step<T>(&self, what: &'static str, work: impl Future<Output = Result<T>>) -> Result<T> {
         self.tell(Happening::Step(what));
-        self.by(self.host.now(), work).await.with_context(|| format!("while {what}"))
+        self.by(self.host.wall_clock(), work).await.with_context(|| format!("while {what}"))
     }
 
     /// Waits for work that can be done from `due` on, until patience runs out.
     async fn by<T>(&self, due: Time, work: impl Future<Output = Result<T>>) -> Result<T> {
-        let outcome = self.host.timeout(due.since(self.host.now()) + self.patience, work).await;
+        let outcome = self.host.timeout(due.since(self.host.wall_clock()) + self.patience, work).await;
         let (seconds, quorum) = (self.patience.as_secs(), self.admin.committee().quorum());
         outcome
             .with_context(|| format!("gave up after {seconds} s; are {quorum} operators up and in touch?"))?

@@ -84,11 +84,11 @@ impl Play {
         let Some(period) = self.window else { return Ok(None) };
 
         // A motion that changes nothing shows how long one takes now.
-        let start = self.host.now();
+        let start = self.host.wall_clock();
         self.admin.change(Change::Reschedule { deployment, schedule: Schedule::BY_HAND }).await?;
-        let lead = self.host.now().since(start) * 2
+        let lead = self.host.wall_clock().since(start) * 2
             + if company.is_some_and(|it| it.slices > 1) { LEAD_IN_COMPANY } else { LEAD };
-        let schedule = Schedule { round: 0, close: self.host.now() + lead + period, period };
+        let schedule = Schedule { round: 0, close: self.host.wall_clock() + lead + period, period };
         self.admin.change(Change::Reschedule { deployment, schedule }).await?;
         Ok(Some(schedule))
     }

@@ -7,6 +7,7 @@ mod supervision;
 pub use storage::Blob;
 
 use crate::{Host, Rng};
+use bulkhead_primitives::Instant;
 use commonware_runtime::{
     Clock, Error, Handle, Metrics, Name, Spawner, Supervisor,
     signal::{Signal, Stopper},
@@ -128,8 +129,9 @@ impl Metrics for Context {
 }
 
 impl Clock for Context {
+    /// The library wants this type, but only measures intervals with it.
     fn current(&self) -> SystemTime {
-        SystemTime::UNIX_EPOCH + Duration::from_micros(self.host.now().unix_micros)
+        SystemTime::UNIX_EPOCH + self.host.now().since(Instant::LONG_AGO)
     }
 
     fn sleep(&self, span: Duration) -> impl Future<Output = ()> + Send + 'static + use<> {

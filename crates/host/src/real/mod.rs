@@ -17,7 +17,7 @@ use crate::{
     Host,
     backend::{Backends, Pool, Scheduler, Sleep},
 };
-use bulkhead_primitives::Time;
+use bulkhead_primitives::{Instant, Time};
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
 use pool::HeavyPool;
@@ -29,7 +29,7 @@ use std::{
     panic::{AssertUnwindSafe, resume_unwind},
     path::{Path, PathBuf},
     sync::Arc,
-    time::{Duration, Instant, SystemTime},
+    time::{Duration, SystemTime},
 };
 use tokio::{runtime, sync::Notify};
 
@@ -72,8 +72,13 @@ impl Runtime {
             .enable_all()
             .build()?;
         let heavy = HeavyPool::start(threads.heavy.max(1), light.handle())?;
-        let scheduler =
-            Threaded { light: light.handle().clone(), heavy, panic: Arc::default(), started: Instant::now() };
+        let scheduler = Threaded {
+            light: light.handle().clone(),
+            heavy,
+            panic: Arc::default(),
+            started: std::time::Instant::now(),
+            origin: Instant::LONG_AGO + since_1970(),
+        };
         let disk = runtime::Builder::new_current_thread().thread_name("disk").build()?;
         let network = network::Tcp {
             names: names::Names::new(resolver),
@@ -152,7 +157,9 @@ pub fn open_file_limit() -> usize {
 }
 
 struct Threaded {
-    started: Instant,
+    started: std::time::Instant,
+    /// The monotonic clock starts from the wall clock, so that an echo from an earlier process passes for an old one.
+    origin: Instant,
     light: runtime::Handle,
     heavy: Arc<HeavyPool>,
     panic: Arc<FirstPanic>,
@@ -164,13 +171,17 @@ struct FirstPanic {
     raised: Notify,
 }
 
+fn since_1970() -> Duration {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}
+
 impl Scheduler for Threaded {
-    fn now(&self) -> Time {
-        Time::default() + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+    fn now(&self) -> Instant {
+        self.origin + self.started.elapsed()
     }
 
-    fn stopwatch(&self) -> Duration {
-        self.started.elapsed()
+    fn wall_clock(&self) -> Time {
+        Time::default() + since_1970()
     }
 
     fn sleep(&self, span: Duration) -> Sleep {

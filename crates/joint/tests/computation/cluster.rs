@@ -6,7 +6,7 @@ use bulkhead_joint::{
     wire::{Message, Part},
 };
 use bulkhead_primitives::{
-    Committee, Digest, OperatorId, Roster, SecretKey, Shard, Signed, Statement, Time, Window,
+    Committee, Digest, Instant, OperatorId, Roster, SecretKey, Shard, Signed, Statement, Window,
 };
 use bulkhead_sharing::{Evidence, Joint, PadBook, Seeds, Shape, Shares, opening::Vector};
 use bulkhead_simulator::{Simulation, World};
@@ -39,7 +39,7 @@ pub fn circuit_ands() -> u64 {
 /// Decides what becomes of a message from one operator to another.
 type Tamper = Box<dyn FnMut(&Cluster, u8, u8, Message) -> Option<Message> + Send>;
 
-type Queues = BTreeMap<(u8, u8), Time>;
+type Queues = BTreeMap<(u8, u8), Instant>;
 
 #[derive(Clone)]
 pub struct Cluster(Arc<Inner>);

@@ -155,7 +155,7 @@ impl Saboteur {
 
     async fn strike(&self, scene: &Scene, place: usize) -> Result<()> {
         let (Fault { kind, target, .. }, cluster) = (self.faults[place], local(scene)?);
-        let at = || scene.host.now().unix_micros;
+        let at = || scene.host.wall_clock().unix_micros;
         let mut victims;
         if kind == Kind::Stall {
             victims = self
@@ -294,23 +294,23 @@ impl Saboteur {
         if let Some(start_s) = start_s {
             let moment = Fault::moment(start_s, scene.first_close().await);
             // A backup from halfway has some of the round's bids, which is harder to tell from a current disk.
-            let halfway = moment.since(host.now()) / 2;
+            let halfway = moment.since(host.wall_clock()) / 2;
             if kind == Kind::Rollback && target != Target::Leader && halfway > Duration::from_secs(1) {
                 host.sleep(halfway).await;
                 self.back_up(scene, place).await?;
             }
             if kind != Kind::Stall {
-                host.sleep_until(moment).await;
+                host.sleep_until_wall_clock(moment).await;
                 self.strike(scene, place).await?;
             } else if !self.faults[place].holds_from_the_ceremony() {
-                host.sleep_until(moment - STALL_LEAD).await;
+                host.sleep_until_wall_clock(moment - STALL_LEAD).await;
                 self.strike(scene, place).await?;
             }
-            host.sleep_until(moment).await;
+            host.sleep_until_wall_clock(moment).await;
         }
         let Some(span) = span else { return Ok(()) };
         host.sleep(span).await;
-        tracing::info!(fault = ?kind, ?target, at = host.now().unix_micros, "ends");
+        tracing::info!(fault = ?kind, ?target, at = host.wall_clock().unix_micros, "ends");
         let victims = self.struck.lock().insert(place, Vec::new()).unwrap_or_default();
         if kind == Kind::Blackout {
             self.announce_power(local(scene)?, &victims)?;

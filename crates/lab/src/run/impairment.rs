@@ -190,7 +190,8 @@ impl Route {
     async fn await_room(&self, bytes_a_second: f64) {
         let Shared { host, wire, .. } = &*self.shared;
         loop {
-            let excess = wire.lock().backlog(host.now(), bytes_a_second, self.link) - SEND_BUFFER_BYTES;
+            let excess =
+                wire.lock().backlog(host.wall_clock(), bytes_a_second, self.link) - SEND_BUFFER_BYTES;
             if excess <= 0.0 {
                 return;
             }
@@ -204,12 +205,12 @@ impl Route {
             let departure = match &parcel.leaving {
                 Leaving::At(time) => Departure::At(*time),
                 Leaving::OnWire { passage, bytes_a_second } => {
-                    wire.lock().departure(host.now(), *bytes_a_second, passage)
+                    wire.lock().departure(host.wall_clock(), *bytes_a_second, passage)
                 }
             };
             match departure {
-                Departure::At(time) => return host.sleep_until(time + parcel.delay).await,
-                Departure::NotBefore(time) => host.sleep_until(time + parcel.delay).await,
+                Departure::At(time) => return host.sleep_until_wall_clock(time + parcel.delay).await,
+                Departure::NotBefore(time) => host.sleep_until_wall_clock(time + parcel.delay).await,
             }
         }
     }
@@ -276,8 +277,12 @@ impl Outward {
                 together.push(frame);
             }
             route.await_room(bytes_a_second).await;
-            let passage =
-                route.shared.wire.lock().send(route.shared.host.now(), bytes_a_second, route.link, bytes);
+            let passage = route.shared.wire.lock().send(
+                route.shared.host.wall_clock(),
+                bytes_a_second,
+                route.link,
+                bytes,
+            );
             let leaving = Leaving::OnWire { passage, bytes_a_second };
             self.enqueue(Parcel { frames: together, leaving, delay: route.delay() }).await?;
         }
@@ -314,7 +319,7 @@ impl Writer for Outward {
             {
                 return writer.write(frames).await;
             }
-            let leaving = Leaving::At(self.route.shared.host.now());
+            let leaving = Leaving::At(self.route.shared.host.wall_clock());
             self.enqueue(Parcel { frames, leaving, delay }).await
         })
     }

@@ -5,7 +5,7 @@
 
 use crate::intercept::{Insider, Line, Meddler, Message};
 use bulkhead_log::{Block, Message as Log, Pulse, View};
-use bulkhead_primitives::{Time, codec};
+use bulkhead_primitives::{Instant, codec};
 use bulkhead_protocol::ledger::Entry;
 use serde::{Deserialize, Serialize};
 use std::{fs::File, path::PathBuf, time::Duration};
@@ -27,7 +27,7 @@ pub struct Stall {
     staller: Staller,
     has_stalled: bool,
     /// The view that our pulses tell of, and when the first of them was sent.
-    view: Option<(View, Time)>,
+    view: Option<(View, Instant)>,
 }
 
 impl Stall {
@@ -35,7 +35,7 @@ impl Stall {
         Self { staller, has_stalled: false, view: None }
     }
 
-    fn is_chosen(&self, block: &Block, now: Time) -> bool {
+    fn is_chosen(&self, block: &Block, now: Instant) -> bool {
         match &self.staller {
             Staller::Each => true,
             Staller::FirstToCreate(path) => File::create_new(path).is_ok(),

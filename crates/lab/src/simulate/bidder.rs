@@ -111,7 +111,7 @@ impl Bidder {
         window: Window,
     ) -> Result<Published, Error> {
         let send = async |(moment, orders): (&Time, &Vec<Order>)| {
-            host.sleep_until(*moment).await;
+            host.sleep_until_wall_clock(*moment).await;
             let tickets = match client.submit(window, orders.clone()).await {
                 // The operators no longer list a round that is long over.
                 Err(Error::Orders(_)) if client.calendar().await.open > window => Vec::new(),

@@ -64,7 +64,10 @@ impl CloseChecker {
         Self {
             history,
             cheaters: scenario.cheats.keys().copied().collect(),
-            are_clocks_right: !scenario.faults.contains(&Fault::Skew),
+            are_clocks_right: !scenario
+                .faults
+                .iter()
+                .any(|fault| matches!(fault, Fault::Skew | Fault::ClockJump)),
             seen: Arc::default(),
         }
     }
@@ -155,7 +158,7 @@ impl CloseChecker {
 impl Listener {
     fn hear(&mut self, insider: &Insider, message: &Message) -> Result<()> {
         let Some(ledger) = &insider.ledger else { return Ok(()) };
-        let now = insider.host.now();
+        let now = insider.host.wall_clock();
         match message {
             Message::Feed(_, Feed::Entry(Entry::MoveClose(moved))) => self.checker.check_move(moved, now)?,
             Message::Feed(_, Feed::Entry(Entry::Seal(held))) => {

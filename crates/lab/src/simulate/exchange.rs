@@ -127,7 +127,7 @@ impl Exchange {
     pub async fn open(&self, admin: &Admin, host: &Host) -> anyhow::Result<Schedule> {
         let schedule = Schedule {
             round: 0,
-            close: host.now() + self.period + Duration::from_secs(1),
+            close: host.wall_clock() + self.period + Duration::from_secs(1),
             period: self.period,
         };
         self.enact(admin, 1, Change::Reschedule { deployment: self.id, schedule }).await?;

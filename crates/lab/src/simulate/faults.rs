@@ -57,10 +57,12 @@ pub enum Fault {
     RollingWipe,
     /// Nodes that are only cut off are replaced in turn. Then the cheaters, and some others, reach the old ones.
     Replacement,
+    /// A wall clock jumps by hours, forward or back, and is later set right.
+    ClockJump,
 }
 
 impl Fault {
-    pub const ALL: [Self; 17] = [
+    pub const ALL: [Self; 18] = [
         Self::Crash,
         Self::PowerCut,
         Self::Death,
@@ -78,6 +80,7 @@ impl Fault {
         Self::Drain,
         Self::RollingWipe,
         Self::Replacement,
+        Self::ClockJump,
     ];
 
     /// No simulation with a lower seed draws it.
@@ -86,6 +89,7 @@ impl Fault {
             Self::LongOutage | Self::Drain => 1_000,
             Self::RollingWipe => 4_000,
             Self::Replacement => 500_000,
+            Self::ClockJump => 3_000_000,
             _ => 0,
         }
     }
@@ -105,6 +109,7 @@ struct State {
     /// Those that are dead, or that may have gone on from an old disk.
     faulty_for_good: BTreeSet<OperatorId>,
     backups: BTreeMap<String, Vec<DiskImage>>,
+    is_a_clock_far_off: bool,
     /// Faults like to strike about these moments.
     closes: Vec<Time>,
     /// Set once it is known.
@@ -175,7 +180,10 @@ impl<'a> Saboteur<'a> {
         let next_close =
             self.state.borrow().closes.iter().copied().filter(|close| *close > world.now()).min();
         if let Some(close) = next_close.filter(|_| random.random_bool(0.4)) {
-            world.host().sleep_until(close - Duration::from_millis(30) + some_millis(16, 600, random)).await;
+            world
+                .host()
+                .sleep_until_wall_clock(close - Duration::from_millis(30) + some_millis(16, 600, random))
+                .await;
         }
         let (victims, span) = (self.draw_victims(fault, random), some_millis(32, 8_000, random));
         let machines: Vec<_> = victims.iter().map(|member| self.cluster.machine(member)).collect();
@@ -211,6 +219,7 @@ impl<'a> Saboteur<'a> {
                 )
                 .await;
             }
+            Fault::ClockJump => return self.jump_clocks(&victims, span, random).await,
             Fault::Slowness | Fault::Storm => {
                 let slow =
                     Weather { delay: Duration::ZERO..some_millis(100, 4_000, random), ..Weather::CALM };
@@ -353,6 +362,25 @@ impl<'a> Saboteur<'a> {
         if lost.is_none_or(|lost| lost.identity.id != restored.identity.id) {
             cluster.admit(node, None).await;
         }
+    }
+
+    /// One operator's at a time: two honest clocks that are far ahead can help cheaters to put off a close.
+    async fn jump_clocks(&self, victims: &[Member], span: Duration, random: &mut Rng) -> Option<()> {
+        if std::mem::replace(&mut self.state.borrow_mut().is_a_clock_far_off, true) {
+            return None;
+        }
+        let machines: Vec<_> = victims.iter().map(|member| self.cluster.machine(member)).collect();
+        let millis = random.random_range(1..=48) * 3_600_000 * pick(&[-1, 1], random);
+        self.hold(
+            Fault::ClockJump,
+            &machines,
+            span,
+            |it| it.set_skew_millis(millis),
+            |it| it.set_skew_millis(0),
+        )
+        .await;
+        self.state.borrow_mut().is_a_clock_far_off = false;
+        Some(())
     }
 
     async fn wipe_in_turn(&self, random: &mut Rng) -> Option<()> {

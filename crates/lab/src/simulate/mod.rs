@@ -103,10 +103,10 @@ async fn play(cluster: &Cluster) -> Result<()> {
         anyhow::Ok(())
     };
     let overdue = async {
-        let start = host.now();
-        while host.now() < saboteur.end().unwrap_or(start) + OVERTIME_MAX
+        let start = host.wall_clock();
+        while host.wall_clock() < saboteur.end().unwrap_or(start) + OVERTIME_MAX
             || (cluster.unfinished_bidders().is_empty()
-                && host.now() < saboteur.latest_fault() + LATE_REJOIN_TIME_MAX)
+                && host.wall_clock() < saboteur.latest_fault() + LATE_REJOIN_TIME_MAX)
         {
             host.sleep(Duration::from_secs(1)).await;
         }

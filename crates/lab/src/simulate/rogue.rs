@@ -62,7 +62,7 @@ impl Player {
     pub async fn run(mut self, trick: Trick, schedule: Schedule) {
         for window in self.exchange.windows() {
             let close = schedule.close_of(window, self.exchange.program.form.stages);
-            self.host.sleep_until(close - schedule.period / 2).await;
+            self.host.sleep_until_wall_clock(close - schedule.period / 2).await;
             self.take_part(trick, window).await;
         }
         // The links end with us, and may still have sheets on them.

@@ -51,7 +51,7 @@ struct Listener(Arc<Mutex<Vec<Frame>>>);
 
 impl Listener {
     fn note(&self, insider: &Insider, line: &Line, is_outgoing: bool, message: Message) -> Vec<Message> {
-        let (at, operator, peer) = (insider.host.now(), insider.me, line.peer.clone());
+        let (at, operator, peer) = (insider.host.wall_clock(), insider.me, line.peer.clone());
         self.0.lock().push(Frame { at, operator, peer, is_outgoing, message: message.clone() });
         vec![message]
     }

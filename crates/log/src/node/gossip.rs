@@ -240,7 +240,7 @@ impl Node {
 
     /// Any sign of trouble brings back every pulse, so a peer that is away or behind is helped as soon as ever.
     fn is_idle(&self) -> bool {
-        self.host.now() < self.quiet_until
+        self.host.wall_clock() < self.quiet_until
             && self.engine.is_some()
             && self.pool.len() == 0
             && self.peers.are_all_in_step(self.chain.tip().view)

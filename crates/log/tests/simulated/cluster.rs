@@ -169,7 +169,7 @@ async fn operate(
     };
     let config = Config { roster, me, key: key(index), timing: Timing::default() };
     let mut log = Log::open(&host, config, (mesh, inbox), |stored| follower.take(stored)).await.unwrap();
-    let nonce = u128::from(host.now().unix_micros).to_le_bytes();
+    let nonce = u128::from(host.wall_clock().unix_micros).to_le_bytes();
     let mut settled = None;
     loop {
         if start == Start::Lagging {

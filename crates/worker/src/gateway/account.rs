@@ -2,7 +2,7 @@
 
 use crate::wire::Relayed;
 use bulkhead_host::{Host, Sender};
-use bulkhead_primitives::{DeploymentId, Party, Time, codec};
+use bulkhead_primitives::{DeploymentId, Instant, Party, codec};
 use bulkhead_protocol::{bidder::Reply, sheet::Refusal};
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -23,16 +23,16 @@ const UNCHECKED_BYTES: u32 = 8 << 20;
 
 /// A token bucket, kept as the moment at which it will be full again.
 #[derive(Default)]
-pub struct Allowance(Mutex<Time>);
+pub struct Allowance(Mutex<Instant>);
 
 impl Allowance {
-    pub fn charge(&self, bytes: usize, now: Time) {
+    pub fn charge(&self, bytes: usize, now: Instant) {
         let mut full = self.0.lock();
         *full = now.max(*full) + Duration::from_micros(bytes as u64 * 1_000_000 / BYTES_A_SECOND);
     }
 
     /// How long until it is no longer overdrawn.
-    pub fn debt(&self, now: Time) -> Duration {
+    pub fn debt(&self, now: Instant) -> Duration {
         self.0.lock().since(now).saturating_sub(BURST)
     }
 }
@@ -152,7 +152,7 @@ mod tests {
 
     #[test]
     fn an_allowance_permits_a_burst_and_then_its_rate() {
-        let (allowance, start) = (Allowance::default(), Time { unix_micros: 1 << 50 });
+        let (allowance, start) = (Allowance::default(), Instant::LONG_AGO + Duration::from_secs(1000));
         allowance.charge(4 * BYTES_A_SECOND as usize, start);
         assert_eq!(allowance.debt(start), Duration::ZERO);
         allowance.charge(3 * BYTES_A_SECOND as usize, start);

@@ -117,7 +117,7 @@ async fn warm_links(live: &Live, computation: &Computation) {
     loop {
         let close = close_in(&worker.view());
         let warm = async {
-            worker.host.sleep(close.since(worker.host.now() + warm_up_time)).await;
+            worker.host.sleep_until_wall_clock(close - warm_up_time).await;
             computation.keep_links_warm().await;
             pending().await
         };
@@ -148,7 +148,7 @@ async fn fill_table(
     loop {
         // Sorting now saves time after the agreement, but gives way the moment there is news.
         let close = worker.view().deployment(live.post.deployment).close_of(live.post.shard(live.window));
-        let is_nearly_over = closed || worker.host.now() + FINAL_STRETCH >= close;
+        let is_nearly_over = closed || worker.host.wall_clock() + FINAL_STRETCH >= close;
         let mut untidy = (is_nearly_over || table.is_messy()).then_some(0);
         while let Some(from) = untidy.filter(|_| from_desk.is_empty()) {
             untidy = table.tidy(from);

@@ -145,7 +145,7 @@ impl Clerk {
         let (journal, known) = (super::archive::intake_journal(seat.shard), view.clone());
         let intake = host.compute(move || Intake::open(seat, start, &records, &known.ledger)).await;
         let mut intake = intake.map_err(|error| DiskError { journal, reason: error.to_string() })?;
-        intake.set_time(host.now(), &view.ledger);
+        intake.set_time(host.now(), host.wall_clock(), &view.ledger);
         Ok(Self {
             live,
             intake,
@@ -162,7 +162,8 @@ impl Clerk {
 
     fn look_at_ledger(&mut self) {
         let before = std::mem::replace(&mut self.view, self.live.post.worker.view());
-        self.intake.set_time(self.live.post.worker.host.now(), &self.view.ledger);
+        let host = &self.live.post.worker.host;
+        self.intake.set_time(host.now(), host.wall_clock(), &self.view.ledger);
         if before.ledger.height() != self.view.ledger.height() {
             self.intake.ledger_changed(&self.view.ledger);
         }
@@ -242,7 +243,8 @@ impl Clerk {
                 Effect::MoveClose(wanted) => post.worker.report(&Report::Submit(Entry::MoveClose(wanted))),
                 Effect::Recovered => {
                     if self.intake.took_grace() {
-                        post.worker.counters.lock().grace_used = Some(post.worker.host.now().unix_micros);
+                        post.worker.counters.lock().grace_used =
+                            Some(post.worker.host.wall_clock().unix_micros);
                     }
                     mailbox.progress.update(|progress| progress.recovered = true);
                 }

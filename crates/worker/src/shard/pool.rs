@@ -14,7 +14,7 @@ use super::{
 use bulkhead_engine::Engine;
 use bulkhead_host::Host;
 use bulkhead_joint::Computation;
-use bulkhead_primitives::Time;
+use bulkhead_primitives::Instant;
 use bulkhead_protocol::seal::PREPARED_FROM_PERCENT;
 use bulkhead_sharing::Usage;
 use parking_lot::Mutex;
@@ -41,7 +41,7 @@ struct Forecast<'a> {
     /// The latest estimate, how many bids it was for, and when it was made.
     usage: Usage,
     bids: u64,
-    made_at: Time,
+    made_at: Instant,
     samples_taken: usize,
 }
 
@@ -55,7 +55,7 @@ pub async fn fill(live: &Live, computation: &Computation, arrivals: Arrivals<'_>
         arrivals,
         usage: Usage::default(),
         bids: 0,
-        made_at: Time::default(),
+        made_at: Instant::default(),
         samples_taken: 0,
     };
     let mut prepared_percent = 0;

@@ -145,7 +145,7 @@ impl Live {
                 .view
                 .until(|view| view.deployment(post.deployment).close_of(post.shard(self.window)) != close);
             let wake_desk = async {
-                worker.host.sleep_until(close).await;
+                worker.host.sleep_until_wall_clock(close).await;
                 self.backlog_is_short().await;
                 self.mailbox.desk.send(Mail::Due).await.ok();
                 pending().await

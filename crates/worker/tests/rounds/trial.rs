@@ -209,7 +209,10 @@ impl Site {
         };
         let (close, offset) =
             (first_close + self.trial.period * window, Duration::from_millis(millis.unsigned_abs()));
-        self.world.host().sleep_until(if millis < 0 { close - offset } else { close + offset }).await;
+        self.world
+            .host()
+            .sleep_until_wall_clock(if millis < 0 { close - offset } else { close + offset })
+            .await;
     }
 
     /// Waits until an operator's workers serve all its shards, records included.
