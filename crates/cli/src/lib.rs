@@ -8,7 +8,7 @@ mod access;
 pub mod commands;
 mod deployment;
 pub mod files;
-mod home;
+pub mod home;
 mod node;
 mod playground;
 mod rule;

@@ -51,6 +51,18 @@ pub trait Disk: Send + Sync {
     fn list<'a>(&'a self, folder: &'a str) -> Attempt<'a, Vec<String>>;
     /// All folders, sorted.
     fn folders(&self) -> Attempt<'_, Vec<String>>;
+    /// A new file that is in no folder, and is gone once it is dropped.
+    fn scratch(&self) -> io::Result<Arc<dyn ScratchFile>> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+}
+
+/// It is never synced, so its calls seldom wait for the medium, and they block when they do.
+pub trait ScratchFile: Send + Sync {
+    /// Gives the offset.
+    fn append(&self, bytes: &[u8]) -> io::Result<u64>;
+    /// Exactly what one call has appended.
+    fn read(&self, offset: u64, length: usize) -> io::Result<Vec<u8>>;
 }
 
 /// A crash may keep any part of what was changed since the last sync.
@@ -91,6 +103,10 @@ pub struct Connection {
 pub trait Reader: Send + Sync {
     /// The next frame. The end of the connection is an error, and so is a frame over the limit.
     fn poll_read(&mut self, context: &mut Context, frame_bytes_max: usize) -> Poll<io::Result<Bytes>>;
+    /// What has been read, and not yet given out as frames.
+    fn buffered_bytes(&self) -> usize {
+        0
+    }
     /// See [`Incoming::recognise`](crate::Incoming::recognise). A world with no shortage of sockets need do nothing.
     fn recognise(&self, _peer: &PublicKey, _kind: LinkKind) {}
 }

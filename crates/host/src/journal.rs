@@ -42,12 +42,15 @@ impl Host {
     /// Opens a journal, made empty if there was none, and gives its records, all of them durable.
     /// A name is made of letters, digits, `-` and `_`.
     pub async fn open_journal(&self, name: &str) -> Result<(Journal, Vec<Bytes>), DiskError> {
-        let (records, found) =
-            replay(Context::new(self), folder(name)).await.map_err(|e| failure(name, e))?;
-        Ok((
-            Journal { host: self.clone(), name: name.into(), records: Some(records), pending: vec![] },
-            found,
-        ))
+        let mut found = Vec::new();
+        let journal = self.replay_journal(name, |record| found.push(record)).await?;
+        Ok((journal, found))
+    }
+
+    /// The same for a journal that may not fit in memory. It gives the records one by one.
+    pub async fn replay_journal(&self, name: &str, take: impl FnMut(Bytes)) -> Result<Journal, DiskError> {
+        let records = replay(Context::new(self), folder(name), take).await.map_err(|e| failure(name, e))?;
+        Ok(Journal { host: self.clone(), name: name.into(), records: Some(records), pending: vec![] })
     }
 
     /// The names of all journals, sorted.
@@ -69,7 +72,7 @@ fn folder(name: &str) -> String {
     format!("{FOLDER_PREFIX}{name}")
 }
 
-async fn replay(context: Context, partition: String) -> Result<(Records, Vec<Bytes>), Error> {
+async fn replay(context: Context, partition: String, mut take: impl FnMut(Bytes)) -> Result<Records, Error> {
     // Making the file now keeps that cost out of the first commit.
     context.open(&partition, &SECTION.to_be_bytes()).await?;
     let config = variable::Config {
@@ -82,12 +85,11 @@ async fn replay(context: Context, partition: String) -> Result<(Records, Vec<Byt
     };
     let records = Records::init(context, config).await?;
     let mut replay = records.replay(SECTION, 0, BUFFER_BYTES, ReadOptions::default()).await?;
-    let mut found = Vec::new();
     while let Some(item) = replay.next().await {
         let (_section, _offset, _size, record) = item?;
-        found.push(record);
+        take(record);
     }
-    Ok((replay.finish()?, found))
+    replay.finish()
 }
 
 impl Journal {

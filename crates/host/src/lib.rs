@@ -9,6 +9,7 @@
 //!   never keep a receipt or a vote waiting.
 //! - **A [`Journal`]** holds, after any crash, a prefix of what was appended that includes all that
 //!   was synced. Nothing stops a disk from being swapped for an older or an empty one.
+//! - **A [`Spool`]** gives back what it was given or an error, and holds nothing once the process has ended.
 //! - **A [`Link`]** delivers whole frames that only its peer's key can have sent and nobody else can
 //!   read. Frames may be lost, repeated or reordered, but nothing arrives before, or without, a
 //!   connection's first frame. Sending never blocks. Both ends agree on its [`LinkKind`].
@@ -20,19 +21,23 @@ pub mod commonware;
 mod dial;
 mod journal;
 mod link;
+mod link_budget;
 mod mesh;
 mod outbox;
 mod ration;
 mod real;
+mod spool;
 mod task;
 
 pub use dial::{Dial, Event, Events};
 pub use journal::{DiskError, Journal};
 pub use link::{Incoming, Limits, Link, LinkKind, Listener, Receiver};
+pub use link_budget::{Charge, LinkBudget};
 pub use mesh::{Inbox, Mesh};
 pub use outbox::Sender;
 pub use ration::Ration;
 pub use real::{Duplex, PlainListener, Resolver, Runtime, Threads, open_file_limit};
+pub use spool::{Extent, Spool, SpoolBudget, Spooled};
 pub use task::{Task, Tasks};
 
 use backend::{Backends, Pool, Sleep};

@@ -1,7 +1,7 @@
 //! One connection between two keys.
 
 use crate::{
-    Host, Sender,
+    Charge, Host, LinkBudget, Sender,
     backend::{Acceptor, Connection, Reader},
 };
 use bulkhead_primitives::{PublicKey, SecretKey, codec};
@@ -93,11 +93,25 @@ pub struct Link {
     pub receiver: Receiver,
 }
 
+impl Link {
+    /// From now on the link's memory counts against a budget, together with that of its peer's other links there.
+    pub fn join(&mut self, budget: &LinkBudget) {
+        self.sender.set_share(budget.join(&self.peer, self.sender.clone()));
+        self.receiver.buffered = self.sender.charge(0);
+        // The task that writes may have ended already.
+        if self.sender.is_closed() {
+            self.sender.leave_budget();
+        }
+    }
+}
+
 pub struct Receiver {
     reader: Box<dyn Reader>,
     frame_bytes_max: usize,
     sender: Sender,
     ended: bool,
+    /// For the frame that is coming in.
+    buffered: Charge,
 }
 
 impl Receiver {
@@ -106,7 +120,12 @@ impl Receiver {
         if self.ended {
             return None;
         }
-        let frame = poll_fn(|context| self.reader.poll_read(context, self.frame_bytes_max)).await;
+        let frame = poll_fn(|context| {
+            let frame = self.reader.poll_read(context, self.frame_bytes_max);
+            self.buffered.set(self.reader.buffered_bytes());
+            frame
+        })
+        .await;
         if frame.is_err() {
             self.ended = true;
             self.sender.close();
@@ -151,6 +170,16 @@ pub struct Incoming {
     connection: Connection,
 }
 
+/// Lets go of a link's queue and its place in a budget, however the task that writes it ends.
+struct Ending(Sender);
+
+impl Drop for Ending {
+    fn drop(&mut self) {
+        self.0.take();
+        self.0.leave_budget();
+    }
+}
+
 impl Incoming {
     pub fn peer(&self) -> &PublicKey {
         &self.connection.peer
@@ -176,17 +205,24 @@ impl Incoming {
             sender.close();
         }
         let (outbox, clock) = (sender.clone(), host.clone());
+        let ending = Ending(sender.clone());
         host.spawn(async move {
+            let _ending = ending;
             tokio::select! {
                 biased;
+                () = outbox.aborted() => {}
                 _ = outbox.drain_into(&mut *writer, &clock) => outbox.close(),
                 () = async { outbox.closed().await; clock.sleep(LINGER).await } => {}
             }
-            outbox.take();
         })
         .detach();
-        let receiver =
-            Receiver { reader, frame_bytes_max: limits.frame_bytes, sender: sender.clone(), ended };
+        let receiver = Receiver {
+            reader,
+            frame_bytes_max: limits.frame_bytes,
+            sender: sender.clone(),
+            ended,
+            buffered: Charge::default(),
+        };
         Link { peer, sender, receiver }
     }
 }

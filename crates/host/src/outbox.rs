@@ -1,13 +1,13 @@
 //! The bounded queue between those who send and the one task that writes.
 
-use crate::{Host, backend::Writer};
+use crate::{Charge, Host, backend::Writer, link_budget::Share};
 use bytes::Bytes;
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
 use std::{
     future::poll_fn,
     io,
-    sync::{Arc, atomic::Ordering},
+    sync::{Arc, OnceLock, atomic::Ordering},
     task::Poll,
     time::Duration,
 };
@@ -25,13 +25,17 @@ struct Outbox {
     bytes_max: usize,
     filled: AtomicWaker,
     drained: Notify,
+    /// Set once the link counts against a budget.
+    share: OnceLock<Share>,
 }
 
 #[derive(Default)]
 struct Queue {
     frames: Vec<Bytes>,
     bytes: usize,
+    charge: Charge,
     closed: bool,
+    aborted: bool,
     taken: u64,
     /// The next write waits until it has this many frames, or the first has waited this long.
     gathering: (usize, Duration),
@@ -46,7 +50,7 @@ enum Refusal {
 impl Sender {
     pub(crate) fn new(bytes_max: usize) -> Self {
         let (queue, filled, drained) = Default::default();
-        Self(Arc::new(Outbox { queue, bytes_max, filled, drained }))
+        Self(Arc::new(Outbox { queue, bytes_max, filled, drained, share: OnceLock::new() }))
     }
 
     /// Queues a frame. If the queue is full or the link is closed, drops it and returns false.
@@ -97,7 +101,45 @@ impl Sender {
         self.0.drained.notify_waiters();
     }
 
+    /// Closes the link, and writes nothing more.
+    pub(crate) fn abort(&self) {
+        self.0.queue.lock().aborted = true;
+        self.close();
+    }
+
+    /// Ends once a [`LinkBudget`](crate::LinkBudget) has ended the link. Whoever serves it should then let go of all
+    /// that it holds for it.
+    pub async fn aborted(&self) {
+        loop {
+            let changed = self.0.drained.notified();
+            if self.0.queue.lock().aborted {
+                return;
+            }
+            changed.await;
+        }
+    }
+
+    /// For memory that is held on behalf of this link. It counts nothing unless the link has joined a budget.
+    pub fn charge(&self, bytes: usize) -> Charge {
+        let mut charge = self.0.share.get().map(Share::charge).unwrap_or_default();
+        charge.set(bytes);
+        charge
+    }
+
+    pub(crate) fn set_share(&self, share: Share) {
+        self.0.share.set(share).ok();
+    }
+
+    /// For the task that writes, when it ends.
+    pub(crate) fn leave_budget(&self) {
+        if let Some(share) = self.0.share.get() {
+            share.leave(self);
+        }
+    }
+
     fn push(&self, frame: Bytes) -> Result<(), Refusal> {
+        // A charge may end links, so it is made before the lock is taken, and dropped after it is let go.
+        let mut charge = self.charge(frame.len() + FRAME_OVERHEAD_BYTES);
         let mut queue = self.0.queue.lock();
         if queue.closed {
             return Err(Refusal::Closed);
@@ -108,6 +150,7 @@ impl Sender {
             return Err(Refusal::Full(frame));
         }
         queue.bytes = bytes;
+        queue.charge.absorb(&mut charge);
         queue.frames.push(frame);
         let is_gathered = queue.frames.len() == queue.gathering.0;
         drop(queue);
@@ -119,13 +162,18 @@ impl Sender {
 
     /// Empties the queue.
     pub(crate) fn take(&self) -> Vec<Bytes> {
+        self.take_charged().0
+    }
+
+    fn take_charged(&self) -> (Vec<Bytes>, Charge) {
         let mut queue = self.0.queue.lock();
+        let charge = std::mem::take(&mut queue.charge);
         (queue.bytes, queue.gathering.0) = (0, 0);
         let frames = std::mem::take(&mut queue.frames);
         queue.taken += frames.len() as u64;
         drop(queue);
         self.0.drained.notify_waiters();
-        frames
+        (frames, charge)
     }
 
     pub(crate) fn frames_taken(&self) -> u64 {
@@ -160,12 +208,13 @@ impl Sender {
             if expected > 1 {
                 host.timeout(patience, self.holding(|queue| queue.gathering.0)).await;
             }
-            let frames = self.take();
+            let (frames, charge) = self.take_charged();
             if frames.is_empty() {
                 return Ok(());
             }
             let bytes: usize = frames.iter().map(Bytes::len).sum();
             writer.write(frames).await?;
+            drop(charge);
             host.0.sent_bytes.fetch_add(bytes as u64, Ordering::Relaxed);
             let spacing = self.0.queue.lock().spacing;
             if !spacing.is_zero() {

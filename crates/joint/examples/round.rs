@@ -112,6 +112,7 @@ impl Operator {
             shape,
             network,
             prefix: Bytes::copy_from_slice(&round.to_le_bytes()),
+            spool: bulkhead_host::Spool::in_memory(),
         };
         let computation = Arc::new(Computation::start(config, Outlet(self.mesh.clone())));
         *self.current.write() = Some((round, computation.clone()));

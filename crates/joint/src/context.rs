@@ -5,7 +5,7 @@ use crate::{
     each::Each,
     wire::{Message, Series},
 };
-use bulkhead_host::Host;
+use bulkhead_host::{DiskError, Host, Spool};
 use bulkhead_primitives::{Committee, Instant, OperatorId, Roster, SecretKey, Shard, Signed, Statement};
 use bulkhead_sharing::{BlockName, Evidence, Seeds, Shape, triples::Block};
 use bytes::Bytes;
@@ -26,9 +26,10 @@ pub struct Context {
     pub shard: Shard,
     pub shape: Shape,
     pub network: Network,
+    pub spool: Spool,
     key: SecretKey,
     prefix: Bytes,
-    sink: Box<dyn Sink>,
+    sink: Arc<dyn Sink>,
     peers: Mutex<Each<Peer>>,
 }
 
@@ -45,8 +46,8 @@ struct Peer {
 
 impl Context {
     pub fn new(
-        Config { host, roster, key, seeds, shard, shape, network, prefix }: Config,
-        sink: Box<dyn Sink>,
+        Config { host, roster, key, seeds, shard, shape, network, prefix, spool }: Config,
+        sink: Arc<dyn Sink>,
     ) -> Self {
         let (committee, me) = (roster.committee(), seeds.operator());
         assert!(
@@ -64,6 +65,7 @@ impl Context {
             network,
             key,
             prefix,
+            spool,
             sink,
             peers: Mutex::default(),
         }
@@ -113,10 +115,29 @@ impl Context {
         self.charge(from, REQUEST_BYTES)
     }
 
-    /// Sends what a peer asked for, if it has not asked for too much.
-    pub fn resend(&self, to: OperatorId, bytes: usize, frame: impl FnOnce() -> Bytes) {
-        if self.charge(to, bytes as u64) {
-            self.sink.send(to, frame());
+    /// Sends what a peer asked for, if it has not asked for too much. `frame` makes it of the prefix.
+    ///
+    /// What is on disk is read among the heavy tasks, so that no lock and no receipt waits for it.
+    pub fn resend(
+        &self,
+        to: OperatorId,
+        bytes: usize,
+        is_on_disk: bool,
+        frame: impl FnOnce(&[u8]) -> Result<Bytes, DiskError> + Send + 'static,
+    ) {
+        if !self.charge(to, bytes as u64) {
+            return;
+        }
+        let sink = self.sink.clone();
+        let prefix = self.prefix.clone();
+        let send = move || match frame(&prefix) {
+            Ok(frame) => sink.send(to, frame),
+            Err(error) => tracing::error!(%error, "cannot read what a peer has asked for again"),
+        };
+        if is_on_disk {
+            self.host.compute(send).detach();
+        } else {
+            send();
         }
     }
 

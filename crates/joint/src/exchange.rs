@@ -1,6 +1,7 @@
 //! The vectors of one stream: those that we sent, and those that wait to be opened or audited.
 
 use crate::{context::Context, each::Each, overdue::Overdue, wire::Message};
+use bulkhead_host::Spooled;
 use bulkhead_primitives::{OperatorId, Signature};
 use bulkhead_sharing::{
     folding::Unfolder,
@@ -93,7 +94,7 @@ struct Peer {
 pub struct Exchange {
     stream: u8,
     /// Our frames, by index.
-    sent: Vec<Bytes>,
+    sent: Vec<Spooled>,
     /// The first opening whose value is not known.
     next: u32,
     /// Present while the stream waits for `next`.
@@ -114,13 +115,16 @@ impl Exchange {
         self.sent.len() as u32
     }
 
-    pub fn note_sent(&mut self, frame: Bytes) {
+    pub fn note_sent(&mut self, frame: Spooled) {
         self.sent.push(frame);
     }
 
     pub fn resend(&self, context: &Context, to: OperatorId, first: u32, count: u8) {
         let frames = self.sent.iter().skip(first as usize).take(count.min(MOST_ASKED_AT_ONCE).into());
-        frames.for_each(|frame| context.resend(to, frame.len(), || frame.clone()));
+        for frame in frames {
+            let kept = frame.clone();
+            context.resend(to, frame.size_bytes(), frame.is_on_disk(), move |_| kept.read());
+        }
     }
 
     /// Returns whether the next opening is now worth trying.

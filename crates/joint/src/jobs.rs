@@ -2,6 +2,7 @@
 
 use crate::{
     context::Context,
+    sent::Sent,
     wire::{Message, Part, Series},
 };
 use bulkhead_primitives::{OperatorId, Signed};
@@ -27,7 +28,6 @@ pub enum Job {
 
 pub enum Done {
     Multiplied(Bytes),
-    Proved(Bytes, Arc<Signed<Claim>>),
     CheckedAll(Option<Corrections>),
     /// The claims of the `refused` provers were not safe to answer.
     Answered {
@@ -39,10 +39,13 @@ pub enum Done {
 }
 
 impl Job {
-    /// Also sends everyone what comes of it.
-    pub fn run(self, context: &Context, series: Series, index: u32) -> Done {
+    /// Also sends everyone what comes of it, and adds that to `sent`.
+    pub fn run(self, context: &Context, series: Series, index: u32, sent: &mut Sent) -> Done {
         let block = || context.block(series, index);
-        let broadcast = |part| context.broadcast(&Message::Block { series, index, part });
+        let mut broadcast = |part: Part| {
+            context.broadcast(&Message::Block { series, index, part: part.clone() });
+            sent.add(&context.spool, part);
+        };
         match self {
             Self::Multiply => {
                 let products = Bytes::from(block().products());
@@ -52,8 +55,8 @@ impl Job {
             Self::Prove => {
                 let (products, claim) = block().prove();
                 let (products, claim) = (Bytes::from(products), Arc::new(context.sign(claim)));
-                broadcast(Part::Claim { claim: claim.clone(), products: products.clone() });
-                Done::Proved(products, claim)
+                broadcast(Part::Claim { claim, products: products.clone() });
+                Done::Multiplied(products)
             }
             Self::CheckAll(products) => {
                 Done::CheckedAll(Corrections::from_all(context.committee, &points(&products)))

@@ -18,7 +18,8 @@
 //! Being named lowers no threshold. A named operator's word is looked at last, and only if the others' does
 //! not suffice.
 //!
-//! Memory grows with the work done, by a bit for each product and each opened bit: what was sent, for laggards to ask for.
+//! What was sent is kept for laggards to ask for: a bit for each product and each opened bit. It goes into a
+//! [`Spool`], so beyond that spool's budget memory grows only by some tens of bytes for each block and each vector.
 
 mod audit;
 mod context;
@@ -28,6 +29,7 @@ mod jobs;
 mod making;
 mod overdue;
 mod pool;
+mod sent;
 mod stream;
 mod supply;
 mod warmth;
@@ -36,7 +38,7 @@ pub mod wire;
 pub use stream::Stream;
 pub use wire::MAX_FRAME_BYTES;
 
-use bulkhead_host::{Host, Task};
+use bulkhead_host::{Host, Spool, Task};
 use bulkhead_primitives::{Digest, OperatorId, Roster, SecretKey, Shard};
 use bulkhead_sharing::{CarryPads, Evidence, PadBook, Seeds, Shape, Usage};
 use bytes::Bytes;
@@ -68,6 +70,8 @@ pub struct Config {
     pub network: Network,
     /// Goes in front of every frame, so that the caller can route frames without copying them.
     pub prefix: Bytes,
+    /// Keeps what we have sent.
+    pub spool: Spool,
 }
 
 /// The links between operators, as the deployment declares them. It sets paces, timers and the form of
@@ -128,7 +132,7 @@ impl Computation {
         let channel =
             |stream| Channel { exchange: Mutex::new(Exchange::new(stream)), arrived: Notify::new() };
         let shared = Arc::new(Shared {
-            context: Context::new(config, Box::new(sink)),
+            context: Context::new(config, Arc::new(sink)),
             pool: Mutex::new(Pool::default()),
             signals: pool::Signals::new(streams),
             streams: (0..streams).map(channel).collect(),

@@ -8,12 +8,15 @@
 //! Having the corrections does not end it. Cheaters can show their products to some honest operators only,
 //! and the rest then need those operators' claims and answers. Each heavy step is done at most once for each
 //! operator, whoever asks and however often.
+//!
+//! A block that is long finished is *old*. It is [`Retired`] whenever it has nothing to do, and revived for a laggard.
 
 use crate::{
     context::Context,
     each::Each,
     jobs::{Done, Job},
     overdue::Overdue,
+    sent::Sent,
     wire::{Message, Part, Series, Want},
 };
 use bulkhead_primitives::{OperatorId, Signed};
@@ -37,9 +40,9 @@ enum Standing {
 /// What we have from one operator, ourselves included.
 #[derive(Default)]
 struct Contribution {
-    /// Those of its claim, if it has made one. A peer's are dropped once we have no more use for them.
+    /// Those of its claim, if it has made one. They are dropped once we have no more use for them.
     products: Option<Bytes>,
-    /// Only its first. An honest operator has no other.
+    /// A peer's, and only its first. An honest operator has no other.
     claim: Option<Arc<Signed<Claim>>>,
     standing: Standing,
     /// To its claim, the first from each verifier.
@@ -50,6 +53,20 @@ struct Contribution {
     asked: bool,
     /// What it has reported as sent, and we did not get. There is no need to probe for that again.
     lost: Option<Want>,
+}
+
+impl Contribution {
+    /// An old block has let go of the claims that it has dealt with.
+    fn has_claimed(&self) -> bool {
+        self.claim.is_some() || self.standing != Standing::Unanswered
+    }
+}
+
+/// All that is left of an old block.
+pub struct Retired {
+    sent: Sent,
+    standings: Each<Standing>,
+    stuck: bool,
 }
 
 /// What became of a block in one step, as far as the pool cares.
@@ -63,6 +80,8 @@ pub struct Making {
     series: Series,
     index: u32,
     operators: Each<Contribution>,
+    sent: Sent,
+    is_old: bool,
     /// A job is running.
     busy: bool,
     checked_all: bool,
@@ -81,6 +100,8 @@ impl Making {
             series,
             index,
             operators: Each::default(),
+            sent: Sent::default(),
+            is_old: false,
             busy: false,
             checked_all: false,
             proving: false,
@@ -89,6 +110,34 @@ impl Making {
             overdue: Overdue::default(),
             patience_spent: 0,
         }
+    }
+
+    /// From now on it waits for nothing: each claim is answered as it comes, and nobody's answers are awaited.
+    pub fn grow_old(&mut self) {
+        self.is_old = true;
+    }
+
+    /// `None` while it is not old, or has work to do.
+    pub fn retired(&self, context: &Context) -> Option<Retired> {
+        if !self.is_old || self.busy || self.next_job(context).is_some() {
+            return None;
+        }
+        let mut standings = Each::default();
+        for peer in context.peers() {
+            standings[peer] = self.operators[peer].standing;
+        }
+        Some(Retired { sent: self.sent.clone(), standings, stuck: self.stuck })
+    }
+
+    pub fn revive(context: &Context, series: Series, index: u32, retired: Retired) -> Self {
+        let Retired { sent, standings, stuck } = retired;
+        let proving = sent.has(Want::Claim);
+        let mut block =
+            Self { sent, is_old: true, proving, stuck, finished: true, ..Self::new(series, index) };
+        for peer in context.peers() {
+            block.operators[peer].standing = standings[peer];
+        }
+        block
     }
 
     fn message(&self, part: Part) -> Message {
@@ -117,7 +166,7 @@ impl Making {
                 sender.products.get_or_insert(products);
             }
             Part::Claim { claim, products }
-                if sender.claim.is_none() && (!named || !self.finished || self.stuck) =>
+                if !sender.has_claimed() && (!named || !self.finished || self.stuck) =>
             {
                 (sender.claim, sender.products) = (Some(claim), Some(products));
                 if !named {
@@ -127,13 +176,13 @@ impl Making {
             Part::Products { .. } | Part::Claim { .. } => {}
             Part::Answers(answers) => self.add_answers(answers),
             Part::Want(want) => {
-                self.resend(context, from, want);
+                self.sent.resend(context, from, self.series, self.index, want);
                 if !named && want != Want::Products {
                     self.help(context, want);
                 }
             }
             Part::Probe(want) => {
-                if self.has_bulk(context.me, want) {
+                if !matches!(want, Want::Answers { .. }) && self.sent.has(want) {
                     context.send(from, &self.message(Part::Sent(want)));
                 }
                 if !named && want == Want::Claim {
@@ -154,11 +203,11 @@ impl Making {
         }
     }
 
-    /// Whether we hold this operator's products, or its claim.
+    /// Whether we have this peer's products, or its claim.
     fn has_bulk(&self, operator: OperatorId, want: Want) -> bool {
         match want {
             Want::Products => self.operators[operator].products.is_some(),
-            Want::Claim => self.operators[operator].claim.is_some(),
+            Want::Claim => self.operators[operator].has_claimed(),
             Want::Answers { .. } => false,
         }
     }
@@ -178,22 +227,6 @@ impl Making {
         }
     }
 
-    fn resend(&self, context: &Context, to: OperatorId, want: Want) {
-        let own = &self.operators[context.me];
-        let part = match (want, own.products.clone(), &own.claim) {
-            (Want::Products, Some(products), _) => Part::Products { products },
-            (Want::Claim, Some(products), Some(claim)) => Part::Claim { claim: claim.clone(), products },
-            (Want::Answers { .. }, Some(_), Some(_)) => {
-                let answer = |prover| Some((prover, self.answer(context.me, prover)?.clone()));
-                Part::Answers(context.peers().filter_map(answer).collect())
-            }
-            _ => return,
-        };
-        let block_bytes = context.shape.of_template(self.series.template).block_bytes();
-        let bytes = if matches!(part, Part::Answers(_)) { 0 } else { block_bytes };
-        context.resend(to, bytes, || context.frame(&self.message(part)));
-    }
-
     fn answer(&self, verifier: OperatorId, prover: OperatorId) -> Option<&Signed<Answer>> {
         self.operators[prover].answers.iter().find(|answer| answer.signer == verifier)
     }
@@ -201,11 +234,10 @@ impl Making {
     /// Does what a peer needs of us and we have not done yet.
     fn help(&mut self, context: &Context, want: Want) {
         self.start_proving(context);
-        if want == (Want::Answers { stuck: true }) && self.operators[context.me].claim.is_some() {
+        if want == (Want::Answers { stuck: true }) && self.sent.has(Want::Claim) {
             // We cannot answer a claim that never reached us, and if we have finished nothing else asks for it.
             self.stuck = true;
-            let silent =
-                context.peers().filter(|&peer| self.finished && self.operators[peer].claim.is_none());
+            let silent = context.peers().filter(|&peer| self.finished && !self.operators[peer].has_claimed());
             for peer in silent {
                 self.chase(context, peer, Want::Claim);
             }
@@ -253,25 +285,25 @@ impl Making {
 
     /// The next heavy step, if there is one and none is running.
     pub fn next_job(&self, context: &Context) -> Option<Job> {
-        let own = &self.operators[context.me];
         if self.busy {
             None
-        } else if self.proving && own.claim.is_none() {
+        } else if self.proving && !self.sent.has(Want::Claim) {
             Some(Job::Prove)
-        } else if own.products.is_none() {
+        } else if !self.sent.has(Want::Products) {
             Some(Job::Multiply)
         } else {
             self.finishing(context).or_else(|| self.answering(context)).or_else(|| self.judging(context))
         }
     }
 
-    pub fn take_job(&mut self, context: &Context) -> Option<Job> {
+    /// With what has been sent so far, which the job adds to.
+    pub fn take_job(&mut self, context: &Context) -> Option<(Job, Sent)> {
         let job = self.next_job(context)?;
         if let Job::Judge(claims) = &job {
             claims.iter().for_each(|(claim, answers)| self.operators[claim.signer].judged = answers.len());
         }
         self.busy = true;
-        Some(job)
+        Some((job, self.sent.clone()))
     }
 
     fn finishing(&self, context: &Context) -> Option<Job> {
@@ -294,7 +326,7 @@ impl Making {
         let heeded = |&peer: &OperatorId| {
             self.operators[peer].claim.is_some() && (self.stuck || !context.is_named(peer))
         };
-        if !self.stuck && context.peers().filter(heeded).count() < context.enough_peers() {
+        if !self.stuck && !self.is_old && context.peers().filter(heeded).count() < context.enough_peers() {
             return None;
         }
         let unanswered = context.peers().filter(heeded).map(|peer| &self.operators[peer]);
@@ -317,12 +349,12 @@ impl Making {
         (!claims.is_empty()).then_some(Job::Judge(claims))
     }
 
-    pub fn finish_job(&mut self, context: &Context, done: Done) -> Option<Event> {
+    pub fn finish_job(&mut self, context: &Context, done: Done, sent: Sent) -> Option<Event> {
         self.busy = false;
+        self.sent = sent;
         let (own, mut event) = (&mut self.operators[context.me], None);
         match done {
             Done::Multiplied(products) => own.products = Some(products),
-            Done::Proved(products, claim) => (own.products, own.claim) = (Some(products), Some(claim)),
             Done::CheckedAll(corrections) => {
                 self.checked_all = true;
                 event = Some(corrections.map_or(Event::AllDisagreed, Event::AllAgreed));
@@ -346,6 +378,7 @@ impl Making {
 
     /// Keeps only the products that we may still have to answer for.
     fn drop_products(&mut self, context: &Context) {
+        self.operators[context.me].products = None;
         for peer in context.peers() {
             let prover = &mut self.operators[peer];
             if prover.standing != Standing::Unanswered {

@@ -6,6 +6,7 @@ use crate::{
     each::Each,
     jobs::{Done, Job},
     making::{Event, Making},
+    sent::Sent,
     supply::Supply,
     wire::{Part, Series},
 };
@@ -36,6 +37,9 @@ const DURING_EVALUATION: Pace = Pace { depth: 8, patience: 5, link_parts: 1 };
 const BURST: Duration = Duration::from_millis(4);
 /// Of the blocks that we have not started, we keep what one peer sends for so many. The rest is asked for later.
 const EARLY_BLOCKS: u32 = 128;
+
+/// So many old blocks may wait for work that one peer has asked of us. It asks for the rest again.
+const REVIVED_BLOCKS: u32 = 256;
 
 /// On a slow network more blocks must be in flight to keep up the same rate: so many times as many.
 fn stretch(context: &Context) -> u32 {
@@ -89,6 +93,7 @@ pub struct Pool {
     stirred: BTreeSet<(Urgency, u32, Series)>,
     /// How many unstarted blocks we keep messages for on each peer's word.
     early_blocks: Each<u32>,
+    revived_blocks: Each<u32>,
     /// When the blocks that were started so far will have had their share of the link.
     link_free_at: Instant,
     hope: Hope,
@@ -187,6 +192,16 @@ impl Pool {
         let supply = self.supplies.entry(series).or_default();
         supply.heard[from] = supply.heard[from].max(count);
 
+        if let Some(slot @ Some(_)) = supply.retired.get_mut(index as usize) {
+            if self.revived_blocks[from] == REVIVED_BLOCKS {
+                return;
+            }
+            supply.blocks.extend(
+                slot.take().map(|retired| (index, Making::revive(turn.context, series, index, retired))),
+            );
+            supply.revived.insert(index, from);
+            self.revived_blocks[from] += 1;
+        }
         let reach = supply.in_the_making.start + 3 * DURING_EVALUATION.depth * stretch(turn.context);
         let has_room = self.early_blocks[from] < EARLY_BLOCKS * stretch(turn.context);
         if !supply.blocks.contains_key(&index) && index < reach && has_room {
@@ -256,6 +271,12 @@ impl Pool {
         if index >= supply.in_the_making.end {
             return;
         }
+        if supply.retire(turn.context, index) {
+            if let Some(peer) = supply.revived.remove(&index) {
+                self.revived_blocks[peer] -= 1;
+            }
+            return;
+        }
         supply.ask_for_missed(turn.context, index);
         let Some(block) = supply.blocks.get(&index) else { return };
         if block.awaits_stragglers(turn.context) {
@@ -267,21 +288,25 @@ impl Pool {
         }
     }
 
-    fn take_job(&mut self, turn: Turn) -> Option<(Series, u32, Job)> {
+    fn take_job(&mut self, turn: Turn) -> Option<(Series, u32, Job, Sent)> {
         while let Some((_, index, series)) = self.stirred.pop_first() {
             let Some(block) = self.supply(series).blocks.get_mut(&index) else { continue };
-            let Some(job) = block.take_job(turn.context) else { continue };
+            let Some((job, sent)) = block.take_job(turn.context) else {
+                // Its work may have lapsed since, and then an old block must not stay revived.
+                self.stir(turn, series, index);
+                continue;
+            };
             if !self.stirred.is_empty() {
                 turn.signals.work.notify_one();
             }
-            return Some((series, index, job));
+            return Some((series, index, job, sent));
         }
         None
     }
 
-    fn finish_job(&mut self, turn: Turn, series: Series, index: u32, done: Done) {
+    fn finish_job(&mut self, turn: Turn, series: Series, index: u32, done: Done, sent: Sent) {
         let Some(block) = self.supply(series).blocks.get_mut(&index) else { return };
-        match block.finish_job(turn.context, done) {
+        match block.finish_job(turn.context, done, sent) {
             Some(Event::AllAgreed(corrections)) => {
                 self.hope.passes += 1;
                 self.hope.given_up &= self.hope.passes < self.hope.passes_needed;
@@ -304,6 +329,9 @@ impl Pool {
             turn.signals.unstarted.notify_one();
         }
         turn.signals.finished[usize::from(series.stream)].notify_one();
+        for old in supply.age() {
+            self.stir(turn, series, old);
+        }
         self.start_urgent_blocks(turn, series);
     }
 
@@ -383,12 +411,12 @@ impl Shared {
 /// Runs the pool's jobs, one at a time.
 pub(crate) async fn work(shared: Arc<Shared>) {
     loop {
-        let Some((series, index, job)) = shared.with_pool(Pool::take_job) else {
+        let Some((series, index, job, mut sent)) = shared.with_pool(Pool::take_job) else {
             shared.signals.work.notified().await;
             continue;
         };
-        let done = job.run(&shared.context, series, index);
-        shared.with_pool(|pool, turn| pool.finish_job(turn, series, index, done));
+        let done = job.run(&shared.context, series, index, &mut sent);
+        shared.with_pool(|pool, turn| pool.finish_job(turn, series, index, done, sent));
         shared.context.host.yield_now().await;
     }
 }

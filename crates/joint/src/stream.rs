@@ -202,6 +202,7 @@ impl Stream {
         let length = shares.len();
         let frame = context.broadcast(&Message::Vector { name, signature, shares: Bytes::from(shares) });
         let vector = Received { sender: context.me, signature, shares: frame.slice(frame.len() - length..) };
+        let frame = context.spool.keep(frame);
         self.shared.channel(self.number).exchange.lock().note_sent(frame);
         self.in_flight.push_back(Own { name, vector, unfolder });
         self.name.index += 1;

@@ -1,13 +1,24 @@
 //! One series of blocks: how many are wanted, being made and ready.
 
-use crate::{context::Context, each::Each, making::Making};
+use crate::{
+    context::Context,
+    each::Each,
+    making::{Making, Retired},
+};
 use bulkhead_primitives::OperatorId;
 use bulkhead_sharing::triples::Corrections;
 use std::{collections::BTreeMap, ops::Range};
 
+/// A block is old once so many after it are finished. By then a prompt peer's answers have come, and been judged.
+const YOUNG_BLOCKS: u32 = 16;
+
 #[derive(Default)]
 pub struct Supply {
     pub blocks: BTreeMap<u32, Making>,
+    /// The old blocks, by index. `None` for one that is among `blocks` for now.
+    pub retired: Vec<Option<Retired>>,
+    /// The old blocks that a peer has had us revive.
+    pub revived: BTreeMap<u32, OperatorId>,
     /// Finished, and not yet taken.
     pub ready: BTreeMap<u32, Corrections>,
     /// From the first block that is not finished to the first that is not started.
@@ -44,6 +55,28 @@ impl Supply {
         while self.blocks.get(&self.in_the_making.start).is_some_and(|block| block.finished) {
             self.in_the_making.start += 1;
         }
+    }
+
+    /// Gives the blocks that have just become old.
+    pub fn age(&mut self) -> Range<u32> {
+        let newly_old = self.retired.len() as u32..self.in_the_making.start.saturating_sub(YOUNG_BLOCKS);
+        for index in newly_old.clone() {
+            self.retired.push(None);
+            if let Some(block) = self.blocks.get_mut(&index) {
+                block.grow_old();
+            }
+        }
+        newly_old
+    }
+
+    /// Whether the block has been retired by this call.
+    pub fn retire(&mut self, context: &Context, index: u32) -> bool {
+        let Some(retired) = self.blocks.get(&index).and_then(|block| block.retired(context)) else {
+            return false;
+        };
+        self.blocks.remove(&index);
+        self.retired[index as usize] = Some(retired);
+        true
     }
 
     pub fn ask_for_missed(&mut self, context: &Context, index: u32) {

@@ -6,6 +6,7 @@
 //! - Both make an operator cheat by putting one of the [`cheaters`] between its honest code and its links.
 
 pub mod cheaters;
+pub mod hostile;
 pub mod intercept;
 pub mod run;
 pub mod simulate;

@@ -1,5 +1,5 @@
 use bulkhead::commands::{control, folder, keygen, worker};
-use bulkhead_lab::{run, simulate};
+use bulkhead_lab::{hostile, run, simulate};
 use clap::Parser;
 use std::process::ExitCode;
 
@@ -12,6 +12,7 @@ static ALLOCATOR: bulkhead::Allocator = bulkhead::Allocator;
 enum Command {
     Run(Box<run::Arguments>),
     Simulate(simulate::command::Arguments),
+    Hostile(hostile::Arguments),
     /// Runs a control node, as `bulkhead control` does, with faults of its own
     Control {
         #[command(flatten)]
@@ -40,6 +41,7 @@ fn main() -> ExitCode {
     bulkhead::exit_code(match command {
         Command::Run(arguments) => run::run(*arguments),
         Command::Simulate(arguments) => simulate::command::run(arguments),
+        Command::Hostile(arguments) => hostile::run(arguments),
         Command::Control { product, misconduct } => {
             misconduct.adopt(false).and_then(|wrap| control::run_on(product, wrap))
         }

@@ -3,7 +3,7 @@
 use crate::executor::{Executor, Process};
 use bulkhead_host::{
     Rng,
-    backend::{Attempt, Disk, File},
+    backend::{Attempt, Disk, File, ScratchFile},
 };
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -194,6 +194,31 @@ impl Disk for Mounted {
             self.wait(CALL_TIME_MAX).await?;
             Ok(self.drive.folders.lock().keys().cloned().collect())
         })
+    }
+
+    fn scratch(&self) -> io::Result<Arc<dyn ScratchFile>> {
+        Ok(Arc::new(Scratch { drive: self.drive.clone(), content: Mutex::default() }))
+    }
+}
+
+struct Scratch {
+    drive: Arc<Drive>,
+    content: Mutex<Vec<u8>>,
+}
+
+impl ScratchFile for Scratch {
+    fn append(&self, bytes: &[u8]) -> io::Result<u64> {
+        if *self.drive.full.lock() {
+            return Err(ErrorKind::StorageFull.into());
+        }
+        let mut content = self.content.lock();
+        content.extend_from_slice(bytes);
+        Ok((content.len() - bytes.len()) as u64)
+    }
+
+    fn read(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        let content = self.content.lock();
+        Ok(content.get(offset as usize..offset as usize + length).ok_or(ErrorKind::UnexpectedEof)?.to_vec())
     }
 }
 

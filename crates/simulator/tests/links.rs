@@ -209,3 +209,37 @@ fn aborting_a_commonware_task_aborts_those_below_it_and_dropping_its_handle_does
         assert_eq!(world.host().timeout(SECOND, deaths.next()).await, Some(None));
     });
 }
+
+#[test]
+fn peers_that_do_not_read_lose_their_links_to_the_budget_and_one_that_reads_more_does_not() {
+    const MIB: usize = 1 << 20;
+    const LARGE: Limits = Limits { frame_bytes: 8 * MIB, queue_bytes: 8 * MIB, ..LIMITS };
+    Simulation::new(0).run(|world| async move {
+        let host = world.host();
+        let budget = bulkhead_host::LinkBudget::new(16 * MIB);
+        let mut listener = host.listen("gateway:1", &key(0)).await.unwrap();
+        let mut connect = async |party| {
+            let theirs = host.connect("gateway:1", &key(party), key(0).public(), LARGE).await.unwrap();
+            let mut ours = listener.accept().await.admit(LARGE);
+            ours.join(&budget);
+            (ours, theirs)
+        };
+        let (to_reader, mut reader) = connect(1).await;
+        let mut deaf = Vec::new();
+        for party in 2..12 {
+            deaf.push(connect(party).await);
+        }
+        let reply = Bytes::from(vec![0; MIB / 4]);
+        for _ in 0..100 {
+            for (link, _) in &deaf {
+                link.sender.send(reply.clone());
+            }
+            // Far more than an equal share.
+            assert!(to_reader.sender.send(vec![0; 6 * MIB].into()));
+            assert_eq!(reader.receiver.recv().await.unwrap().len(), 6 * MIB);
+            world.sleep(SECOND).await;
+        }
+        let open = deaf.iter().filter(|(link, _)| !link.sender.is_closed()).count();
+        assert!(open <= 2, "{open}");
+    });
+}

@@ -171,6 +171,7 @@ impl Follower {
         };
         let ((failed, failures), height) = (mpsc::unbounded_channel(), ledger.height());
         let worker = Arc::new(Worker {
+            budgets: crate::memory::Budgets::new(config.memory_bytes),
             host,
             config,
             key,

@@ -21,6 +21,7 @@
 mod feed;
 mod gateway;
 mod latest;
+mod memory;
 mod shard;
 mod view;
 pub mod wire;
@@ -44,7 +45,7 @@ pub struct Config {
     pub cold: bool,
     /// How long a restarted shard waits for five peers before four will do. `None` is for ever.
     pub grace: Option<Duration>,
-    /// What it has for one shard of one window.
+    /// What it may take in all. See `memory`.
     pub memory_bytes: u64,
 }
 

@@ -1,7 +1,7 @@
 //! What all of a worker's tasks share.
 
-use crate::{Config, Error, Health, latest::Latest, shard::Post, view::View};
-use bulkhead_host::{Host, Sender, Task};
+use crate::{Config, Error, Health, latest::Latest, memory::Budgets, shard::Post, view::View};
+use bulkhead_host::{Host, Sender, Spool, Task};
 use bulkhead_primitives::{DeploymentId, OperatorId, Roster, SecretKey, Signed, Statement, codec};
 use bulkhead_protocol::{
     feed::{Counters, Report},
@@ -22,6 +22,7 @@ const HEARTBEAT: Duration = Duration::from_secs(1);
 pub struct Worker {
     pub host: Host,
     pub config: Config,
+    pub budgets: Budgets,
     pub key: SecretKey,
     pub me: OperatorId,
     pub roster: Roster,
@@ -56,6 +57,10 @@ impl Worker {
 
     fn posts(&self) -> Vec<Arc<Post>> {
         self.posts.lock().values().filter_map(Weak::upgrade).collect()
+    }
+
+    pub fn spool(&self) -> Spool {
+        self.host.spool(&self.budgets.spools)
     }
 
     pub fn sign<T: Statement>(&self, statement: T) -> Signed<T> {

@@ -4,7 +4,7 @@ use bulkhead_host::{Host, Runtime, Threads};
 use bulkhead_primitives::SecretKey;
 use bulkhead_protocol::operator::Operator;
 use bulkhead_worker::{Config, Health};
-use std::path::PathBuf;
+use std::{ffi::c_long, path::PathBuf, time::Duration};
 use tokio::sync::watch;
 
 /// Freed memory goes back to the system after so many windows, so that one backlog does not set a worker's size.
@@ -43,7 +43,7 @@ pub fn run_on(arguments: Arguments, wrap: impl FnOnce(Host, &SecretKey, &Operato
     let (operator, key) = node::read_operator(&path)?;
     let config =
         Config::new(&operator, index).with_context(|| format!("{} has no worker {index}", path.display()))?;
-    keep_freed_memory();
+    keep_freed_memory(config.memory_bytes).context("cannot start a thread")?;
     let cores = Threads::default().heavy;
     let threads = Threads {
         light: light_threads.unwrap_or((cores / 8).clamp(2, 8)),
@@ -68,13 +68,40 @@ pub fn run_on(arguments: Arguments, wrap: impl FnOnce(Host, &SecretKey, &Operato
 
 /// The allocator gives free pages back after a second, in the middle of a computation that is about to use
 /// them again. A worker's needs come round with every close, so it keeps them for longer than a round.
+///
+/// But the pages that it keeps count against `memory_bytes`. So from half of that on, it gives them back at once.
+fn keep_freed_memory(memory_bytes: u64) -> std::io::Result<()> {
+    const HALF_AN_HOUR_MS: c_long = 30 * 60 * 1000;
+    const GLANCE: Duration = Duration::from_millis(50);
+    set_purge_delay(HALF_AN_HOUR_MS);
+    let watch = move || {
+        loop {
+            std::thread::sleep(GLANCE);
+            if resident_bytes() > memory_bytes / 2 {
+                set_purge_delay(0);
+                return_freed_memory();
+            } else {
+                set_purge_delay(HALF_AN_HOUR_MS);
+            }
+        }
+    };
+    std::thread::Builder::new().name("memory".into()).spawn(watch).map(drop)
+}
+
+/// Zero where the system does not say.
+fn resident_bytes() -> u64 {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let line = status.lines().find_map(|line| line.strip_prefix("VmRSS:"));
+    let kib = line.and_then(|line| line.trim().strip_suffix(" kB")?.parse::<u64>().ok());
+    kib.unwrap_or(0) << 10
+}
+
 #[expect(unsafe_code, reason = "the allocator's options have no safe interface")]
-fn keep_freed_memory() {
+fn set_purge_delay(milliseconds: c_long) {
     /// `mi_option_purge_delay`, which the bindings leave out.
     const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
-    const HALF_AN_HOUR_MS: std::ffi::c_long = 30 * 60 * 1000;
-    // SAFETY: this stores an integer in the allocator's table, and no other thread has started yet.
-    unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY, HALF_AN_HOUR_MS) }
+    // SAFETY: this stores one aligned word in the allocator's table, which other threads only read. Any value is valid.
+    unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY, milliseconds) }
 }
 
 /// A thread keeps what others have freed for it until it next allocates. Unless it lets go, a worker comes to hold

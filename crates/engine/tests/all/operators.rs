@@ -84,6 +84,7 @@ impl Operators {
                 shape: Shape::SMALL,
                 network: bulkhead_joint::Network::LOCAL,
                 prefix: Bytes::new(),
+                spool: bulkhead_host::Spool::in_memory(),
             };
             Computation::start(config, Post { from: seeds.operator(), frames: frames.clone() })
         };

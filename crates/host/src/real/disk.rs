@@ -1,6 +1,7 @@
 //! Files in a folder of this machine.
 
-use crate::backend::{Attempt, Disk, File};
+use super::scratch::Scratch;
+use crate::backend::{Attempt, Disk, File, ScratchFile};
 use bytes::Bytes;
 use rustix::io::Errno;
 use std::{
@@ -78,6 +79,11 @@ impl Disk for Folder {
 
     fn folders(&self) -> Attempt<'_, Vec<String>> {
         self.at("", |root| make_folder(root).and_then(|()| entries(root, fs::FileType::is_dir)))
+    }
+
+    fn scratch(&self) -> io::Result<Arc<dyn ScratchFile>> {
+        let root = self.root.as_ref().ok_or(io::Error::other("this host has no disk"))?;
+        Ok(Arc::new(Scratch::create(root)?))
     }
 }
 

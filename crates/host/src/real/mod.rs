@@ -5,6 +5,7 @@ mod names;
 mod network;
 mod plain;
 mod pool;
+mod scratch;
 mod sockets;
 mod stream;
 mod tls;

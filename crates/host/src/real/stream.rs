@@ -147,6 +147,11 @@ impl Inward {
 }
 
 impl Reader for Inward {
+    fn buffered_bytes(&self) -> usize {
+        // Whole frames are left out. They came with one read, and are given out before the next.
+        self.frames.current.as_ref().map_or(0, |(_, length)| *length) + self.frames.undecided.len()
+    }
+
     fn recognise(&self, peer: &PublicKey, kind: LinkKind) {
         let class = if kind == LinkKind::Bidder { Class::Bidder } else { Class::Node };
         self.socket.recognise(class, peer);

@@ -1,6 +1,6 @@
 //! A simulated committee that runs one fixed circuit, with a hook on every frame.
 
-use bulkhead_host::{Host, Rng, Task};
+use bulkhead_host::{Host, Rng, SpoolBudget, Task};
 use bulkhead_joint::{
     Computation, Config, Network, Sink, Stream,
     wire::{Message, Part},
@@ -169,6 +169,8 @@ impl Cluster {
                 shape: shape(),
                 network: *self.0.network.lock(),
                 prefix: Bytes::from_static(b"prefix"),
+                // So every test has some operators that answer laggards from memory, and some from disk.
+                spool: self.0.host.spool(&SpoolBudget::new(if operator % 2 == 0 { u64::MAX } else { 0 })),
             };
             let computation = Arc::new(Computation::start(config, Outlet(self.clone(), operator)));
             self.0.running.lock().insert(operator, computation);

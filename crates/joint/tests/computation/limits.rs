@@ -49,6 +49,25 @@ fn a_flood_of_requests_is_answered_at_a_limited_rate() {
     });
 }
 
+#[test]
+fn an_operator_without_memory_to_spare_reads_from_disk_at_a_limited_rate() {
+    simulate(Seven, 2, |cluster, world| async move {
+        cluster.start(0..7);
+        cluster.evaluate(0..7).await;
+        cluster.take_sent();
+        cluster.tamper(|_, _, _, _| None);
+        let request = Message::WantVectors { stream: 0, first: 0, count: u8::MAX };
+        let victim = cluster.operator(3);
+        for _ in 0..100_000 {
+            victim.deliver(OperatorId(0), request.encode(&[]));
+        }
+        assert!(cluster.take_sent().iter().all(|(_, _, message)| !matches!(message, Message::Vector { .. })));
+        world.sleep(Duration::from_secs(1)).await;
+        let bytes: usize = cluster.take_sent().iter().map(|(_, _, message)| message.encode(&[]).len()).sum();
+        assert!((1 << 20..10 << 20).contains(&bytes), "{bytes}");
+    });
+}
+
 /// A frame that counts its owners, to see whether it was kept.
 struct Watched {
     bytes: Bytes,

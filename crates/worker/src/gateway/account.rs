@@ -18,7 +18,7 @@ const REQUEST_BYTES: usize = 2 << 10;
 const REFUSAL_BYTES: usize = 16 << 10;
 /// A bad signature spoils the check of every sheet that it is batched with.
 const FORGERY_BYTES: usize = 4 << 20;
-/// How much of one party's sheets may be waiting for their signatures to be checked.
+/// How much of one party's sheets may be waiting for their signatures to be checked, while the common room lasts.
 const UNCHECKED_BYTES: u32 = 8 << 20;
 
 /// A token bucket, kept as the moment at which it will be full again.
@@ -51,13 +51,26 @@ pub struct Account {
     host: Host,
     outlets: Mutex<Vec<Outlet>>,
     unchecked: Arc<Semaphore>,
+    /// The room for unchecked sheets that all parties share.
+    common_room: Arc<Semaphore>,
+    /// Room for one request, however full the common room is.
+    own_room: Arc<Semaphore>,
 }
 
 /// Some of a sender's room in a queue, given back when it is dropped.
-pub type Room = OwnedSemaphorePermit;
+pub struct Room {
+    _own: OwnedSemaphorePermit,
+    _common: Option<OwnedSemaphorePermit>,
+}
+
+impl From<OwnedSemaphorePermit> for Room {
+    fn from(permit: OwnedSemaphorePermit) -> Self {
+        Self { _own: permit, _common: None }
+    }
+}
 
 impl Account {
-    pub fn new(host: Host, deployment: DeploymentId, party: Party) -> Self {
+    pub fn new(host: Host, deployment: DeploymentId, party: Party, common_room: Arc<Semaphore>) -> Self {
         let unchecked = Arc::new(Semaphore::new(UNCHECKED_BYTES as usize));
         Self {
             deployment,
@@ -66,6 +79,8 @@ impl Account {
             host,
             outlets: Mutex::default(),
             unchecked,
+            common_room,
+            own_room: Arc::new(Semaphore::new(1)),
         }
     }
 
@@ -95,12 +110,23 @@ impl Account {
         self.allowance.debt(self.host.now())
     }
 
+    /// It never waits for another party.
     pub async fn room(&self, bytes: u64) -> Option<Room> {
-        self.unchecked.clone().acquire_many_owned(bytes.min(UNCHECKED_BYTES.into()) as u32).await.ok()
+        let bytes = bytes.min(UNCHECKED_BYTES.into()) as u32;
+        let own = self.unchecked.clone().acquire_many_owned(bytes).await.ok()?;
+        let common = match self.common_room.clone().try_acquire_many_owned(bytes) {
+            Ok(permit) => permit,
+            Err(_) => self.own_room.clone().acquire_owned().await.ok()?,
+        };
+        Some(Room { _own: own, _common: Some(common) })
     }
 
     pub fn try_room(&self, bytes: u64) -> Option<Room> {
-        self.unchecked.clone().try_acquire_many_owned(bytes.min(UNCHECKED_BYTES.into()) as u32).ok()
+        let bytes = bytes.min(UNCHECKED_BYTES.into()) as u32;
+        let own = self.unchecked.clone().try_acquire_many_owned(bytes).ok()?;
+        let common = self.common_room.clone().try_acquire_many_owned(bytes);
+        let common = common.or_else(|_| self.own_room.clone().try_acquire_owned()).ok()?;
+        Some(Room { _own: own, _common: Some(common) })
     }
 
     /// Sends a reply on all of the party's links.

@@ -9,7 +9,7 @@ use bulkhead_host::{Incoming, Limits, Link, LinkKind, Sender};
 use bulkhead_primitives::{PublicKey, Shard, codec};
 use bulkhead_protocol::{
     bidder::{MAX_REQUEST_BYTES, Reply, Request, Welcome, selection_digest},
-    sheet::{Refusal, Sheet},
+    sheet::{MAX_SHEET_BYTES, Refusal, Sheet},
 };
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -23,8 +23,19 @@ pub async fn attend(gateway: Arc<Gateway>, incoming: Incoming) {
     else {
         return;
     };
-    let account = gateway.account(welcome.deployment, welcome.party);
+    link.join(&worker.budgets.bidder_links);
+    let sender = link.sender.clone();
     let _connected = Connected::new(worker);
+    tokio::select! {
+        biased;
+        () = sender.aborted() => {}
+        () = serve(&gateway, link, welcome) => {}
+    }
+}
+
+async fn serve(gateway: &Arc<Gateway>, mut link: Link, welcome: Welcome) {
+    let worker = &gateway.worker;
+    let account = gateway.account(welcome.deployment, welcome.party);
     account.add_outlet(Outlet::Direct(link.sender.clone()));
     link.receiver.limit_frames(LIMITS.frame_bytes);
 
@@ -35,8 +46,9 @@ pub async fn attend(gateway: Arc<Gateway>, incoming: Incoming) {
         link.sender.send(frame);
     };
     answer(&welcome);
-    subscription::open(&gateway, &account, &link.sender);
+    subscription::open(gateway, &account, &link.sender);
     while let Some(frame) = link.receiver.recv().await {
+        let _held = link.sender.charge(frame.len());
         account.charge_request(&frame);
         let debt = account.debt();
         if !debt.is_zero() {
@@ -44,9 +56,9 @@ pub async fn attend(gateway: Arc<Gateway>, incoming: Incoming) {
         }
         match LIMITS.decode(&frame) {
             Ok(Request::Hello { .. }) => answer(&welcome),
-            Ok(Request::Submit(sheets)) => submit(&gateway, &account, &link.sender, sheets).await,
+            Ok(Request::Submit(sheets)) => submit(gateway, &account, &link.sender, sheets).await,
             Ok(request) => match shard_of(&request) {
-                Some(shard) => ask(&gateway, &account, shard, request),
+                Some(shard) => ask(gateway, &account, shard, request),
                 None => fact(&worker.view(), &account, request).iter().for_each(answer),
             },
             Err(codec::Malformed) => return,
@@ -129,6 +141,7 @@ async fn submit(gateway: &Arc<Gateway>, account: &Arc<Account>, link: &Sender, s
     let worker = &gateway.worker;
     let view = worker.view();
     let program = &view.deployment(account.deployment).program;
+    let _held = link.charge(sheets.iter().map(Sheet::weight_bytes).sum::<u64>() as usize);
     let mut piles = BTreeMap::<Result<Shard, Refusal>, Vec<Sheet>>::new();
     for sheet in sheets {
         let shard = sheet.header.shard;
@@ -147,7 +160,8 @@ async fn submit(gateway: &Arc<Gateway>, account: &Arc<Account>, link: &Sender, s
     if piles.len() > 1 {
         link.expect(piles.len(), gateway.siblings.spread());
     }
-    for (pile, sheets) in piles {
+    let parts = piles.into_iter().flat_map(|(pile, sheets)| split(sheets).map(move |part| (pile, part)));
+    for (pile, sheets) in parts {
         match pile.map(|shard| (shard, worker.post(account.deployment, shard.index))) {
             Ok((shard, Some(post))) => {
                 if let Some(room) = account.room(sheets.iter().map(Sheet::weight_bytes).sum()).await {
@@ -165,6 +179,22 @@ async fn submit(gateway: &Arc<Gateway>, account: &Arc<Account>, link: &Sender, s
             Err(reason) => worker.refuse(account, &sheets, reason),
         }
     }
+}
+
+/// Cuts a request where an honest bidder would have, so that each part needs little room.
+fn split(sheets: Vec<Sheet>) -> impl Iterator<Item = Vec<Sheet>> {
+    let mut sheets = sheets.into_iter();
+    std::iter::from_fn(move || {
+        let mut part = Vec::new();
+        let mut weight_bytes = 0;
+        while weight_bytes < MAX_SHEET_BYTES / 4
+            && let Some(sheet) = sheets.next()
+        {
+            weight_bytes += sheet.weight_bytes();
+            part.push(sheet);
+        }
+        (!part.is_empty()).then_some(part)
+    })
 }
 
 impl Worker {

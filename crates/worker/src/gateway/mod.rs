@@ -42,7 +42,9 @@ struct Gateway {
 impl Gateway {
     /// Only for a party that has been admitted, which bounds their number.
     fn account(&self, deployment: DeploymentId, party: Party) -> Arc<Account> {
-        let open = || Arc::new(Account::new(self.worker.host.clone(), deployment, party));
+        let common_room = &self.worker.budgets.unchecked_sheets;
+        let open =
+            || Arc::new(Account::new(self.worker.host.clone(), deployment, party, common_room.clone()));
         self.accounts.lock().entry((deployment, party)).or_insert_with(open).clone()
     }
 }

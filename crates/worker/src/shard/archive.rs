@@ -31,9 +31,8 @@ use tokio::sync::oneshot;
 const RECENT_WINDOWS: usize = 3;
 /// How many tasks share the telling of watchers.
 const HANDS_MAX: usize = 8;
-/// How many different interests one party may have waiting on one window, and how long a list in each.
+/// How many different interests one party may have waiting on one window.
 const INTERESTS_MAX: usize = 4;
-const INTEREST_AUCTIONS_MAX: usize = 1 << 16;
 
 pub fn intake_journal(shard: Shard) -> String {
     format!("intake-{shard}")
@@ -206,10 +205,6 @@ impl Archive {
     }
 
     pub fn watch(&self, window: Window, account: Arc<Account>, also: Interest) {
-        let also = match also {
-            Interest::These(these) if these.len() > INTEREST_AUCTIONS_MAX => Interest::All,
-            also => also,
-        };
         let attested = self.shelves.update(|shelves| {
             if !shelves.is_published(window) {
                 shelves.add_watcher(window, &account, &also);

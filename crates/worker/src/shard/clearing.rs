@@ -73,6 +73,7 @@ pub async fn clear(live: &Live, from_desk: mpsc::UnboundedReceiver<Handover>, me
             shape: post.program.shape,
             network: declared_network(&post.engine),
             prefix: codec::encode(&live.window),
+            spool: worker.spool(),
         };
         Computation::start(config, Outlet { mesh: post.joint.clone(), worker: worker.clone() })
     });

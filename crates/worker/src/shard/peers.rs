@@ -60,7 +60,7 @@ pub async fn sort_notes(post: Arc<Post>, mut inbox: Inbox) {
                 if let Some(mailbox) = post.mailbox(window)
                     && let Ok(room) = room.clone().try_acquire_many_owned(cost_bytes as u32)
                 {
-                    mailbox.desk.send(Mail::Peer(from, message, room)).await.ok();
+                    mailbox.desk.send(Mail::Peer(from, message, room.into())).await.ok();
                 }
             }
             Ok(Note::Vote(vote)) => {

@@ -1,0 +1,159 @@
+//! Bytes that are kept for later: in memory while a budget lasts, and in a scratch file from then on.
+//!
+//! A round of the usual size never touches the file, so it waits for no disk. Nothing here is synced or outlives the
+//! process, so it is only for what can be computed again, or read again from a journal.
+
+use crate::{
+    DiskError, Host,
+    backend::{Disk, ScratchFile},
+};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+};
+
+/// What an allocation costs beyond its bytes.
+const ALLOCATION_BYTES: u64 = 64;
+
+/// The memory that some spools may take together. Clones share it.
+#[derive(Clone)]
+pub struct SpoolBudget {
+    free_bytes: Arc<AtomicU64>,
+}
+
+impl SpoolBudget {
+    pub fn new(bytes: u64) -> Self {
+        Self { free_bytes: Arc::new(AtomicU64::new(bytes)) }
+    }
+}
+
+/// Holds things that are dropped at about the same time. The budget gets its memory back when the last clone is
+/// dropped, and the disk its room when all that is in the file has been dropped too.
+#[derive(Clone)]
+pub struct Spool(Arc<Shared>);
+
+struct Shared {
+    disk: Option<Arc<dyn Disk>>,
+    budget: SpoolBudget,
+    taken_bytes: AtomicU64,
+    /// Made when it is first needed.
+    file: Mutex<Option<Arc<dyn ScratchFile>>>,
+    has_warned: AtomicBool,
+}
+
+/// Cheap to clone.
+#[derive(Clone)]
+pub enum Spooled {
+    InMemory(Bytes),
+    OnDisk(Extent),
+}
+
+/// A part of a scratch file.
+#[derive(Clone)]
+pub struct Extent {
+    file: Arc<dyn ScratchFile>,
+    offset: u64,
+    length: usize,
+}
+
+impl Host {
+    pub fn spool(&self, budget: &SpoolBudget) -> Spool {
+        Spool::new(Some(self.backends().disk.clone()), budget.clone())
+    }
+}
+
+impl Spool {
+    fn new(disk: Option<Arc<dyn Disk>>, budget: SpoolBudget) -> Self {
+        Self(Arc::new(Shared {
+            disk,
+            budget,
+            taken_bytes: AtomicU64::new(0),
+            file: Mutex::new(None),
+            has_warned: AtomicBool::new(false),
+        }))
+    }
+
+    /// One that never writes anything.
+    pub fn in_memory() -> Self {
+        Self::new(None, SpoolBudget::new(u64::MAX))
+    }
+
+    pub fn keep(&self, bytes: Bytes) -> Spooled {
+        match self.spill(bytes.len() as u64, || bytes.clone()) {
+            Some(extent) => Spooled::OnDisk(extent),
+            None => Spooled::InMemory(bytes),
+        }
+    }
+
+    /// For a value that takes so much memory. `None` if the caller is to keep it, and otherwise where its encoding is.
+    pub fn spill(&self, memory_bytes: u64, encode: impl FnOnce() -> Bytes) -> Option<Extent> {
+        let bytes = memory_bytes + ALLOCATION_BYTES;
+        if self.0.budget.free_bytes.fetch_update(Relaxed, Relaxed, |free| free.checked_sub(bytes)).is_ok() {
+            self.0.taken_bytes.fetch_add(bytes, Relaxed);
+            return None;
+        }
+        // A full disk must lose nothing. The budget is the lesser promise.
+        let outcome = self.write(self.0.disk.as_deref()?, &encode());
+        if let Err(error) = &outcome
+            && !self.0.has_warned.swap(true, Relaxed)
+        {
+            tracing::warn!(path = "scratch-failed", %error, "keeping in memory what should go to the disk");
+        }
+        outcome.ok()
+    }
+
+    fn write(&self, disk: &dyn Disk, bytes: &[u8]) -> std::io::Result<Extent> {
+        let file = match &mut *self.0.file.lock() {
+            Some(file) => file.clone(),
+            none => {
+                tracing::info!(path = "scratch-opened", "memory is short, so a scratch file takes the rest");
+                none.insert(disk.scratch()?).clone()
+            }
+        };
+        let offset = file.append(bytes)?;
+        Ok(Extent { file, offset, length: bytes.len() })
+    }
+}
+
+impl Drop for Shared {
+    fn drop(&mut self) {
+        self.budget.free_bytes.fetch_add(*self.taken_bytes.get_mut(), Relaxed);
+    }
+}
+
+impl Spooled {
+    pub fn is_on_disk(&self) -> bool {
+        matches!(self, Self::OnDisk(_))
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        match self {
+            Self::InMemory(bytes) => bytes.len(),
+            Self::OnDisk(extent) => extent.length,
+        }
+    }
+
+    /// It may block for as long as the disk takes.
+    pub fn read(&self) -> Result<Bytes, DiskError> {
+        match self {
+            Self::InMemory(bytes) => Ok(bytes.clone()),
+            Self::OnDisk(extent) => extent.read(),
+        }
+    }
+}
+
+impl Extent {
+    /// It blocks for as long as the disk takes.
+    pub fn read(&self) -> Result<Bytes, DiskError> {
+        let outcome = self.file.read(self.offset, self.length);
+        outcome.map(Bytes::from).map_err(DiskError::of_scratch)
+    }
+}
+
+impl DiskError {
+    pub fn of_scratch(reason: impl ToString) -> Self {
+        Self { journal: "scratch".into(), reason: reason.to_string() }
+    }
+}

@@ -1,0 +1,79 @@
+//! What we have sent about one block, kept for laggards to ask for.
+
+use crate::{
+    context::Context,
+    wire::{Message, Part, Series, Want},
+};
+use bulkhead_host::{DiskError, Spool, Spooled};
+use bulkhead_primitives::{OperatorId, codec};
+use serde::de::DeserializeOwned;
+
+#[derive(Default, Clone)]
+pub struct Sent {
+    products: Option<Spooled>,
+    claim: Option<Spooled>,
+    /// Our answers to others' claims, in the lots in which they were made.
+    answers: Vec<Spooled>,
+}
+
+impl Sent {
+    /// It may write to the disk, so no lock may be held.
+    pub fn add(&mut self, spool: &Spool, part: Part) {
+        match part {
+            Part::Products { products } => self.products = Some(spool.keep(products)),
+            Part::Claim { claim, products } => {
+                self.products.get_or_insert_with(|| spool.keep(products));
+                self.claim = Some(spool.keep(codec::encode(&claim)));
+            }
+            Part::Answers(answers) => {
+                self.answers.reserve_exact(1);
+                self.answers.push(spool.keep(codec::encode(&answers)));
+            }
+            Part::Want(_) | Part::Probe(_) | Part::Sent(_) => {}
+        }
+    }
+
+    /// Whether there is an answer to such a request. Once we have made our claim, "no answers yet" is one.
+    pub fn has(&self, want: Want) -> bool {
+        match want {
+            Want::Products => self.products.is_some(),
+            Want::Claim | Want::Answers { .. } => self.claim.is_some(),
+        }
+    }
+
+    pub fn resend(&self, context: &Context, to: OperatorId, series: Series, index: u32, want: Want) {
+        if !self.has(want) {
+            return;
+        }
+        let bytes = match want {
+            Want::Products | Want::Claim => self.products.as_ref().map_or(0, Spooled::size_bytes),
+            Want::Answers { .. } => 0,
+        };
+        let is_on_disk =
+            self.products.iter().chain(&self.claim).chain(&self.answers).any(Spooled::is_on_disk);
+        let sent = self.clone();
+        context.resend(to, bytes, is_on_disk, move |prefix| {
+            Ok(Message::Block { series, index, part: sent.read(want)? }.encode(prefix))
+        });
+    }
+
+    fn read(&self, want: Want) -> Result<Part, DiskError> {
+        match (want, &self.products, &self.claim) {
+            (Want::Products, Some(products), _) => Ok(Part::Products { products: products.read()? }),
+            (Want::Claim, Some(products), Some(claim)) => {
+                Ok(Part::Claim { claim: decode(claim)?, products: products.read()? })
+            }
+            _ => {
+                let mut answers = Vec::new();
+                for lot in &self.answers {
+                    answers.extend(decode::<Vec<_>>(lot)?);
+                }
+                Ok(Part::Answers(answers))
+            }
+        }
+    }
+}
+
+fn decode<T: DeserializeOwned>(encoded: &Spooled) -> Result<T, DiskError> {
+    codec::decode(&encoded.read()?).map_err(DiskError::of_scratch)
+}

@@ -1,0 +1,41 @@
+//! How a worker divides its memory.
+//!
+//! Each use has a part of its own, and when that is full it costs time: bytes go to a scratch file, a party that does
+//! not read loses its links, or fewer batches run at once. None of it changes what is sent to another operator, and
+//! none of it refuses a sheet.
+//!
+//! | use | part | shared by |
+//! | --- | --- | --- |
+//! | sheets, records, and what is kept for laggards | 1/8 | all shards and windows |
+//! | bidders' links | 1/16, and as much again for their buffers | all bidders |
+//! | sheets that wait for their check | 1/32, and one request for each party | all bidders |
+//! | bids as shares | 1/16 | each open window |
+//! | prepared products, and pages touched ahead of the close | 1/8 each | the window that closes next |
+//! | batches | 1/4 | the window that is cleared |
+//!
+//! The last three are parts of what one shard has. The rest is for the sheets' index and the results, which the
+//! deployment's capacity bounds (`bulkhead_deployment::sizing`).
+
+use bulkhead_host::{LinkBudget, SpoolBudget};
+use std::sync::Arc;
+use tokio::sync::Semaphore;
+
+/// Less would not hold one request and one page of results, and then nobody could be served.
+const LINK_BYTES_MIN: usize = 16 << 20;
+
+pub struct Budgets {
+    pub spools: SpoolBudget,
+    pub bidder_links: LinkBudget,
+    pub unchecked_sheets: Arc<Semaphore>,
+}
+
+impl Budgets {
+    pub fn new(memory_bytes: u64) -> Self {
+        let addressable_bytes = usize::try_from(memory_bytes).unwrap_or(usize::MAX);
+        Self {
+            spools: SpoolBudget::new(memory_bytes / 8),
+            bidder_links: LinkBudget::new(LINK_BYTES_MIN.max(addressable_bytes / 16)),
+            unchecked_sheets: Arc::new(Semaphore::new(addressable_bytes / 32)),
+        }
+    }
+}
