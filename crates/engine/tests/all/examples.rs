@@ -22,7 +22,7 @@ pub fn engine_for(source: &str, network: Network) -> Engine {
     Engine::new(Arc::new(compile(source, Options { network, ..Options::default() }).unwrap()))
 }
 
-fn folder() -> PathBuf {
+pub fn folder() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../examples")
 }
 
@@ -30,7 +30,7 @@ pub fn rule(name: &str) -> String {
     fs::read_to_string(folder().join(name).with_extension("bh")).unwrap()
 }
 
-fn programs(folder: &Path) -> Vec<PathBuf> {
+pub fn programs(folder: &Path) -> Vec<PathBuf> {
     let entries = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
     let found = entries.flat_map(|path| if path.is_dir() { programs(&path) } else { vec![path] });
     found.filter(|path| path.extension().is_some_and(|extension| extension == "bh")).collect()

@@ -6,6 +6,7 @@ mod generated;
 mod generator;
 mod list_programs;
 mod operators;
+mod plans;
 mod releases;
 mod scattered;
 mod sums;
