@@ -4,7 +4,7 @@ use crate::{
     Circuit, Number, Wire,
     kernels::{self, ABREAST, Tile, words},
 };
-use bulkhead_sharing::Joint;
+use bulkhead_sharing::Shares;
 
 const TILE_LANES: usize = 64 * ABREAST;
 
@@ -35,14 +35,14 @@ impl Circuit {
         wires
     }
 
-    /// A number that nobody knows or can bias, in each lane.
-    pub fn random(&mut self, lanes: usize, width: usize, joint: &mut impl Joint) -> Number {
-        let bit = |_| {
-            let mut planes = joint.random(words(lanes)).planes;
-            planes.iter_mut().for_each(|plane| kernels::trim(plane, lanes));
-            self.shared(planes.concat(), lanes)
-        };
-        (0..width).map(bit).collect()
+    /// The low `width` bits of shared words, with a lane for each word.
+    pub fn shared_words(&mut self, shares: &Shares, width: usize) -> Number {
+        let lanes = shares.words();
+        let mut bits: Vec<_> = (0..width).map(|_| Vec::with_capacity(3 * words(lanes))).collect();
+        for plane in &shares.planes {
+            split_onto(&mut bits, lanes, |lane| plane[lane]);
+        }
+        bits.into_iter().map(|bits| self.shared(bits, lanes)).collect()
     }
 }
 

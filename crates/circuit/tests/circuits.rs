@@ -2,20 +2,26 @@
 //! language's own in `bulkhead-engine`.
 
 use bulkhead_circuit::{Circuit, Number, Route, Shape, Tally, Wire, public_values, share_values};
-use bulkhead_sharing::InTheClear;
+use bulkhead_sharing::{InTheClear, Shares};
 use futures::executor::block_on;
 use proptest::{collection::vec, prelude::*};
 
 const LANES: usize = 100;
 
-fn secret(circuit: &mut Circuit, width: usize, joint: &mut InTheClear) -> Number {
-    circuit.random(LANES, width, joint)
+fn secret(circuit: &mut Circuit, width: usize) -> Number {
+    secret_in_lanes(circuit, LANES, width)
+}
+
+/// Its value does not matter, since a circuit never looks at a share.
+fn secret_in_lanes(circuit: &mut Circuit, lanes: usize, width: usize) -> Number {
+    let words = (1..=lanes as u64).map(|lane| lane.wrapping_mul(0x9e37_79b9_7f4a_7c15)).collect();
+    circuit.shared_words(&Shares::public(words), width)
 }
 
 /// The ANDs in each lane, and the layers, of an operation on two secret 32-bit numbers.
 fn cost(shape: Shape, operation: impl Fn(&mut Circuit, &[Wire], &[Wire]) -> Number) -> (u64, u64) {
     let (mut circuit, mut joint) = (Circuit::new(shape), InTheClear::default());
-    let [x, y] = [(); 2].map(|()| secret(&mut circuit, 32, &mut joint));
+    let [x, y] = [(); 2].map(|()| secret(&mut circuit, 32));
     let result = operation(&mut circuit, &x, &y);
     block_on(circuit.evaluate(&result, &mut joint));
     let Tally { ands, exchanges } = circuit.tally();
@@ -108,7 +114,7 @@ fn gates_that_nobody_holds_never_run() {
 #[test]
 fn a_layer_is_packed_without_gaps() {
     let (mut circuit, mut joint) = (Circuit::new(Shape::SMALL), InTheClear::default());
-    let [x, y] = [(); 2].map(|()| circuit.random(3, 64, &mut joint));
+    let [x, y] = [(); 2].map(|()| secret_in_lanes(&mut circuit, 3, 64));
     let product = circuit.bitwise(&x, &y, Circuit::and);
     block_on(circuit.evaluate(&product, &mut joint));
     assert_eq!(joint.ands, 3 * 64);
@@ -117,7 +123,7 @@ fn a_layer_is_packed_without_gaps() {
 #[test]
 fn a_long_chain_is_relieved_and_a_dead_one_does_not_overflow_the_stack() {
     let (mut circuit, mut joint) = (Circuit::new(Shape::SMALL), InTheClear::default());
-    let inputs = secret(&mut circuit, 3, &mut joint);
+    let inputs = secret(&mut circuit, 3);
     let chain = |circuit: &mut Circuit| {
         (0..200_000).fold(inputs[0].clone(), |wire, _| {
             let mixed = circuit.xor(&wire, &inputs[1]);

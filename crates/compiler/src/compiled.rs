@@ -78,10 +78,11 @@ pub struct Compiled {
 }
 
 impl Compiled {
-    /// Rises whenever one compiled program would come to be run differently.
-    pub const VERSION: u32 = 15;
+    /// Rises whenever one compiled program would come to take other bytes in a bid, or to give others in a result or
+    /// a carry. Running deployments are then refused. Other circuits for the same results need no new version.
+    pub const VERSION: u32 = 16;
 
-    /// The program's name. Nodes that agree on it agree on every message that the program makes them send.
+    /// The program's name. Nodes that agree on it agree on what its bids and results are.
     pub fn hash(&self) -> Digest {
         Digest::of("bulkhead program", self)
     }

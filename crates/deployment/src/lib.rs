@@ -8,14 +8,18 @@ pub mod sizing;
 use bulkhead_compiler::compile;
 use bulkhead_engine::Engine;
 use bulkhead_language::{Diagnostic, Source, interface, scalar::Scalar};
-use bulkhead_primitives::{Party, codec};
+use bulkhead_primitives::{Digest, Party, codec};
 use bulkhead_protocol::{
+    circuits::{Circuits, CircuitsSerial, Network},
     form::{Form, Giver, InputForm, KeyWord},
     limits::Capacity,
     motion::Program,
 };
 use bulkhead_sharing::Shape;
 use std::sync::Arc;
+
+/// Names this release's circuits. It is the hash of all that a worker is built from: see `build.rs`.
+pub const CIRCUITS_HASH: Digest = Digest(*include_bytes!(concat!(env!("OUT_DIR"), "/circuits_hash")));
 
 /// The memory that one auction may take, unless the operators state another budget.
 pub const AUCTION_BUDGET_BYTES: u64 = 1 << 30;
@@ -33,12 +37,15 @@ pub enum Error {
 /// `engine` must run what was compiled from `source`.
 pub fn describe(name: &str, source: &str, engine: &Engine, shards: u16, shape: Shape) -> Program {
     let compiled = engine.program();
+    let bulkhead_compiler::Network { round_trip_micros, megabits_per_second } = compiled.options.network;
+    let network = Network { round_trip_micros, megabits_per_second };
     Program {
         name: name.into(),
         source: source.into(),
         options: codec::encode(&compiled.options),
         hash: compiled.hash(),
         form: form(engine),
+        first_circuits: Circuits { serial: CircuitsSerial(0), hash: CIRCUITS_HASH, network },
         shards,
         shape,
         capacity: Capacity::UNLIMITED,
@@ -57,6 +64,12 @@ pub fn load(program: &Program) -> Result<Engine, Error> {
     let engine = Engine::new(Arc::new(compiled));
     let is_same = engine.program().hash() == program.hash && form(&engine) == program.form;
     if is_same { Ok(engine) } else { Err(Error::Different) }
+}
+
+/// The engine with a deployment's circuits, for a caller that has checked that their hash is its own.
+pub fn tuned(engine: &Engine, circuits: &Circuits) -> Engine {
+    let Network { round_trip_micros, megabits_per_second } = circuits.network;
+    engine.for_network(bulkhead_compiler::Network { round_trip_micros, megabits_per_second })
 }
 
 fn form(engine: &Engine) -> Form {

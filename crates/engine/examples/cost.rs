@@ -7,8 +7,8 @@
 use anyhow::{Context, Result, anyhow};
 use bulkhead_compiler::{Network, Options, compile};
 use bulkhead_engine::{Batch, Engine};
-use bulkhead_primitives::{AuctionId, Party, Window};
-use bulkhead_sharing::{Carry, InTheClear, Joint, Layer, Outcome, Rows, Shares};
+use bulkhead_primitives::{AuctionId, Digest, Party, Window};
+use bulkhead_sharing::{Carry, InTheClear, Joint, Layer, Outcome, Shares};
 use bulkhead_workload::Tidewater;
 use clap::Parser;
 use futures::executor::block_on;
@@ -121,17 +121,17 @@ impl Joint for Untimed {
         outcome
     }
 
-    fn random(&mut self, words: usize) -> Shares {
-        self.plain.random(words)
+    fn random(&mut self, name: &Digest, words: usize) -> Shares {
+        self.plain.random(name, words)
     }
 
-    fn output_pad(&mut self, recipient: Party, auction: AuctionId, bytes: usize, to: &mut Rows) {
+    fn add_output_pad(&mut self, recipient: Party, auction: AuctionId, to: [&mut [u8]; 3]) {
         let start = Instant::now();
-        self.plain.output_pad(recipient, auction, bytes, to);
+        self.plain.add_output_pad(recipient, auction, to);
         self.spent += start.elapsed();
     }
 
-    fn carry_pad(&mut self, which: Carry, number: u64, bytes: usize, to: &mut Rows) {
-        self.plain.carry_pad(which, number, bytes, to);
+    fn add_carry_pad(&mut self, which: Carry, number: u64, to: [&mut [u8]; 3]) {
+        self.plain.add_carry_pad(which, number, to);
     }
 }

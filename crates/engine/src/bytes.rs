@@ -41,14 +41,6 @@ pub async fn open(rows: &Rows, joint: &mut impl Joint) -> Vec<u8> {
     bytes
 }
 
-/// XORs shares of a pad onto the last bytes of some rows.
-pub fn mask_tail(rows: &mut Rows, pad: &Rows) {
-    for (plane, pad) in rows.planes.iter_mut().zip(&pad.planes) {
-        let start = plane.len() - pad.len();
-        plane[start..].iter_mut().zip(pad).for_each(|(byte, pad)| *byte ^= pad);
-    }
-}
-
 /// A variable whose gates have run, ready to be written lane by lane.
 pub struct Finished {
     pub scalar: Scalar,

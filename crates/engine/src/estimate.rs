@@ -42,19 +42,19 @@ pub struct Estimate {
 }
 
 /// How many bits an operator can send to each peer in half a round trip, if it sends so many megabits a second.
-fn bits_in_flight(compiled: &Compiled, megabits: u64) -> u64 {
-    u64::from(compiled.options.network.round_trip_micros) * megabits / 2 / peers(compiled)
+fn bits_in_flight(compiled: &Compiled, network: Network, megabits: u64) -> u64 {
+    u64::from(network.round_trip_micros) * megabits / 2 / peers(compiled)
 }
 
 /// A layer costs half a round trip, and a gate costs the time to send its bits to every peer. The batches of a
 /// shard run side by side, so they wait together but take turns on the link.
-pub fn shape(compiled: &Compiled) -> Shape {
-    let megabits = u64::from(compiled.options.network.megabits_per_second);
-    let usable_bits = bits_in_flight(compiled, megabits.min(FASTEST_MEGABITS));
+pub fn shape(compiled: &Compiled, network: Network) -> Shape {
+    let megabits = u64::from(network.megabits_per_second);
+    let usable_bits = bits_in_flight(compiled, network, megabits.min(FASTEST_MEGABITS));
     if usable_bits < WIDE_FROM_BITS {
         // An AND takes one bit for its triple, and two to use it.
         return Shape::narrow(
-            bits_in_flight(compiled, megabits) / (3 * u64::from(Layout::STANDARD.streams())),
+            bits_in_flight(compiled, network, megabits) / (3 * u64::from(Layout::STANDARD.streams())),
         );
     }
     let opened_bits = 2 * usable_bits / u64::from(WIDE_STREAMS);
@@ -115,8 +115,7 @@ impl Engine {
         };
         let joint = self.clone().with_shape(shape).dry_run(stage, sample, count).unwrap_or_default();
         // Openings are folded to half their size on any link that is slower than the default.
-        let is_folded =
-            self.compiled.options.network.megabits_per_second < Network::default().megabits_per_second;
+        let is_folded = self.network.megabits_per_second < Network::default().megabits_per_second;
         let sent_bits = scale(joint.ands + if is_folded { joint.opened_bits / 2 } else { joint.opened_bits });
         Estimate {
             and_gates: scale(joint.ands),

@@ -5,7 +5,7 @@
 //! They leave out what the engine spends on a small batch to save exchanges, which it keeps to some tens of MiB.
 //!
 //! Two things rest on it: which parties may be admitted, and how a round is cut into batches. The second picks the
-//! mask of every gate, so raise `Compiled::VERSION` with any change here.
+//! mask of every gate, so it must follow from the program alone.
 
 use crate::Engine;
 use bulkhead_compiler::{Compiled, Mechanism};

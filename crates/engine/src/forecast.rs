@@ -46,7 +46,7 @@ impl Engine {
         bids_per_input: &[usize],
         estimate: &Estimate,
     ) -> Forecast {
-        let network = self.compiled.options.network;
+        let network = self.network;
         let committee = self.interface().committee;
         let hop_s = f64::from(network.round_trip_micros) / 2e6;
         let bytes_a_second = f64::from(network.megabits_per_second.max(1)) * 125_000.0;

@@ -36,7 +36,7 @@ pub use forecast::Forecast;
 pub use layout::Sizes;
 pub use rehearsal::{Rehearsal, rehearse, rehearse_with};
 
-use bulkhead_compiler::Compiled;
+use bulkhead_compiler::{Compiled, Network};
 use bulkhead_language::{Mismatch, interface::Interface};
 use layout::Layout;
 use std::sync::{Arc, OnceLock, atomic::AtomicU64};
@@ -47,6 +47,8 @@ pub struct Engine {
     compiled: Arc<Compiled>,
     /// For each input.
     layouts: Arc<[Layout]>,
+    /// What the circuits are tuned for.
+    network: Network,
     shape: Shape,
     /// [`Engine::bytes_a_bid`], for each power of two.
     bytes_a_bid: Arc<[OnceLock<u64>; 32]>,
@@ -76,8 +78,14 @@ impl Engine {
     pub fn new(compiled: Arc<Compiled>) -> Self {
         let layouts =
             (0..compiled.interface().inputs.len()).map(|input| Layout::of(&compiled, input)).collect();
-        let shape = estimate::shape(&compiled);
-        Self { shape, compiled, layouts, bytes_a_bid: Arc::default(), most_rows: Arc::default() }
+        let network = compiled.options.network;
+        let shape = estimate::shape(&compiled, network);
+        Self { network, shape, compiled, layouts, bytes_a_bid: Arc::default(), most_rows: Arc::default() }
+    }
+
+    /// With the circuits for another network than the one that it was compiled for. They give the same results.
+    pub fn for_network(&self, network: Network) -> Self {
+        Self { network, shape: estimate::shape(&self.compiled, network), ..self.clone() }
     }
 
     /// With circuits of another shape than the program's network calls for, to compare them. Operators that

@@ -1,5 +1,6 @@
 //! What a run measured.
 
+use bulkhead_protocol::circuits::Cost;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, time::Duration};
 
@@ -60,8 +61,6 @@ pub struct Figures {
     pub close_to_result: Waits,
     /// The furthest that any client was told that a close had moved.
     pub close_moved_us: u64,
-    /// The most that any shard's certificate states.
-    pub exchanges: u64,
 }
 
 impl Figures {
@@ -73,7 +72,6 @@ impl Figures {
         self.receipt.add(&other.receipt);
         self.close_to_result.add(&other.close_to_result);
         self.close_moved_us = self.close_moved_us.max(other.close_moved_us);
-        self.exchanges = self.exchanges.max(other.exchanges);
     }
 }
 
@@ -93,13 +91,16 @@ impl Report {
             bids_saved: all.bids_saved,
             sheets_sent: all.sheets_sent,
             auctions: all.auctions,
-            exchanges: all.exchanges,
             receipt_ms: all.receipt.percentiles(),
             close_to_result_ms: all.close_to_result.percentiles(),
             close_moved_ms: all.close_moved_us as f64 / 1000.0,
             rounds: rounds.iter().map(summary).collect(),
             ..Self::default()
         }
+    }
+
+    pub fn with_cost(self, Cost { and_gates, exchanges }: Cost) -> Self {
+        Self { and_gates, exchanges, ..self }
     }
 
     pub fn with_operators(self, operators: Vec<Usage>) -> Self {

@@ -13,7 +13,9 @@ use bulkhead_client::{Admin, Event, Fate};
 use bulkhead_engine::Engine;
 use bulkhead_host::{Host, Runtime, Threads};
 use bulkhead_primitives::{OperatorId, SecretKey, Time};
-use bulkhead_protocol::{admin::Phase, genesis::Cluster, motion::Program, operator::Policy, sheet::SheetId};
+use bulkhead_protocol::{
+    admin::Phase, circuits::Cost, genesis::Cluster, motion::Program, operator::Policy, sheet::SheetId,
+};
 use bulkhead_workload::{Line, Workload};
 use futures::{
     FutureExt,
@@ -132,13 +134,13 @@ impl Run {
                 None => Vec::new(),
             };
             let crashed = scene.local.iter().flat_map(|local| local.crashed()).map(|node| node.to_string());
-            outcome.map(|(outcome, record)| (outcome, record, usage, crashed.collect()))
+            outcome.map(|(outcome, record, cost)| (outcome, record, cost, usage, crashed.collect()))
         });
         audience.progress.finish();
         let history = writer.finish();
-        let (outcome, record, usage, crashed) = outcome?;
+        let (outcome, record, cost, usage, crashed) = outcome?;
         history?;
-        let finished = self.write_out(outcome, &record, usage, crashed)?;
+        let finished = self.write_out(outcome, &record, cost, usage, crashed)?;
         let saved: BTreeSet<_> = audience.saved.lock().iter().copied().collect();
         ensure!(saved == record.sheet_ids(), "the sheets that were saved are not those in the agreed sets");
         Ok(finished)
@@ -192,7 +194,7 @@ impl Run {
         director: &dyn Director,
         audience: &Arc<Audience>,
         scratch: &Path,
-    ) -> Result<(Outcome, PublicRecord)> {
+    ) -> Result<(Outcome, PublicRecord, Cost)> {
         let listener = audience.clone().listener(scene.host.clone());
         if scene.local.is_some() {
             listener(Happening::Step("holding the seed ceremony"));
@@ -223,12 +225,16 @@ impl Run {
             listener,
         };
         let playing = async {
-            let outcome = play_workload(play, self.workload.clone()).await?;
+            let outcome = match play_workload(play, self.workload.clone()).await {
+                Ok(outcome) => outcome,
+                Err(error) => return Err(with_stall(&scene.admin, error).await),
+            };
+            let cost = outcome.played.cost().await;
             if scene.local.is_none() {
                 outcome.played.retire().await?;
             }
             let record = outcome.played.record().await?;
-            Ok((outcome, record))
+            Ok((outcome, record, cost))
         };
         tokio::select! {
             biased;
@@ -241,16 +247,16 @@ impl Run {
         &self,
         outcome: Outcome,
         record: &PublicRecord,
+        cost: Cost,
         usage: Vec<Usage>,
         crashed: Vec<String>,
     ) -> Result<Finished> {
-        let Outcome { agreed, lines, named, and_gates, figures, .. } = outcome;
+        let Outcome { agreed, lines, named, figures, .. } = outcome;
         let report = Report {
             named: record.ledger()?.named().iter().map(OperatorId::to_string).collect(),
             named_bidders: named.into_iter().map(|party| agreed.interface.party_name(party)).collect(),
-            and_gates,
             crashed,
-            ..Report::of(&figures).with_operators(usage)
+            ..Report::of(&figures).with_cost(cost).with_operators(usage)
         };
         let write = |name: &str, text: String| {
             let path = self.out.join(name);
@@ -279,6 +285,16 @@ impl Audience {
             self.progress.note(&happening);
             self.history.note(host.wall_clock(), happening);
         })
+    }
+}
+
+/// Adds to a play's failure the reason that some worker gives for a window that it cannot compute, if any does.
+async fn with_stall(admin: &Admin, error: anyhow::Error) -> anyhow::Error {
+    let statuses = admin.statuses(Duration::from_secs(1)).await;
+    let workers = statuses.values().flat_map(|status| &status.workers);
+    match workers.flat_map(|worker| &worker.computing.stalls).next() {
+        Some(stall) => error.context(format!("a worker cannot compute {}: {}", stall.shard, stall.reason)),
+        None => error,
     }
 }
 

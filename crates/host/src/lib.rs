@@ -18,6 +18,7 @@
 
 pub mod backend;
 pub mod commonware;
+mod contain;
 mod dial;
 mod journal;
 mod link;
@@ -29,6 +30,7 @@ mod real;
 mod spool;
 mod task;
 
+pub use contain::Panic;
 pub use dial::{Dial, Event, Events};
 pub use journal::{DiskError, Journal};
 pub use link::{Incoming, Limits, Link, LinkKind, Listener, Receiver};
@@ -42,6 +44,7 @@ pub use task::{Task, Tasks};
 
 use backend::{Backends, Pool, Sleep};
 use bulkhead_primitives::{Instant, Time};
+use contain::Containment;
 use rand::SeedableRng;
 use std::{
     sync::{
@@ -57,7 +60,11 @@ pub type Rng = rand::rngs::StdRng;
 
 /// One process's view of the world. Clones are cheap, and share everything.
 #[derive(Clone)]
-pub struct Host(Arc<Shared>);
+pub struct Host {
+    shared: Arc<Shared>,
+    /// Where the panics of this host's tasks go, if not to the whole process.
+    containment: Option<Containment>,
+}
 
 struct Shared {
     backends: Backends,
@@ -66,12 +73,12 @@ struct Shared {
 
 impl Host {
     pub fn new(backends: Backends) -> Self {
-        Self(Arc::new(Shared { backends, sent_bytes: AtomicU64::new(0) }))
+        Self { shared: Arc::new(Shared { backends, sent_bytes: AtomicU64::new(0) }), containment: None }
     }
 
     /// What this host is made of, for building another that wraps some of it.
     pub fn backends(&self) -> &Backends {
-        &self.0.backends
+        &self.shared.backends
     }
 
     /// The monotonic clock, for every interval and deadline.
@@ -141,12 +148,12 @@ impl Host {
 
     /// Starts a task that never computes for more than about a millisecond between awaits.
     pub fn spawn<T: Send + 'static>(&self, work: impl Future<Output = T> + Send + 'static) -> Task<T> {
-        Task::start(&*self.backends().scheduler, Pool::Light, work)
+        Task::start(self, Pool::Light, work)
     }
 
     /// Starts a task that computes for as long as it likes between awaits.
     pub fn spawn_heavy<T: Send + 'static>(&self, work: impl Future<Output = T> + Send + 'static) -> Task<T> {
-        Task::start(&*self.backends().scheduler, Pool::Heavy, work)
+        Task::start(self, Pool::Heavy, work)
     }
 
     /// Runs a function among the heavy tasks.
@@ -166,6 +173,6 @@ impl Host {
 
     /// The size of all frames written to links so far.
     pub fn sent_bytes(&self) -> u64 {
-        self.0.sent_bytes.load(Ordering::Relaxed)
+        self.shared.sent_bytes.load(Ordering::Relaxed)
     }
 }

@@ -215,7 +215,7 @@ impl Sender {
             let bytes: usize = frames.iter().map(Bytes::len).sum();
             writer.write(frames).await?;
             drop(charge);
-            host.0.sent_bytes.fetch_add(bytes as u64, Ordering::Relaxed);
+            host.shared.sent_bytes.fetch_add(bytes as u64, Ordering::Relaxed);
             let spacing = self.0.queue.lock().spacing;
             if !spacing.is_zero() {
                 host.sleep(spacing).await;

@@ -1,6 +1,6 @@
 //! Tasks that end with their owner.
 
-use crate::backend::{Pool, Scheduler};
+use crate::{Host, backend::Pool};
 use futures::{
     FutureExt,
     channel::oneshot,
@@ -13,7 +13,7 @@ use std::{
 
 /// A running task. Awaiting it gives its value, and dropping it stops it at its next await.
 ///
-/// A panic in any task brings down the whole process.
+/// A panic in any task brings down the whole process, unless it was started within [`Host::contain`].
 #[must_use = "a task stops when it is dropped"]
 pub struct Task<T = ()> {
     value: oneshot::Receiver<T>,
@@ -22,11 +22,7 @@ pub struct Task<T = ()> {
 }
 
 impl<T: Send + 'static> Task<T> {
-    pub(crate) fn start(
-        scheduler: &dyn Scheduler,
-        pool: Pool,
-        work: impl Future<Output = T> + Send + 'static,
-    ) -> Self {
+    pub(crate) fn start(host: &Host, pool: Pool, work: impl Future<Output = T> + Send + 'static) -> Self {
         let (finish, value) = oneshot::channel();
         let (stop, registration) = AbortHandle::new_pair();
         let finished = stop.clone();
@@ -36,7 +32,11 @@ impl<T: Send + 'static> Task<T> {
                 finish.send(value).ok();
             }
         });
-        scheduler.spawn(pool, Box::pin(task));
+        let task = match &host.containment {
+            Some(containment) => containment.guard(task.boxed()),
+            None => task.boxed(),
+        };
+        host.backends().scheduler.spawn(pool, task);
         Self { value, stop, detached: false }
     }
 }
@@ -58,7 +58,7 @@ impl<T> Future for Task<T> {
     fn poll(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<T> {
         match self.value.poll_unpin(context) {
             Poll::Ready(Ok(value)) => Poll::Ready(value),
-            // A task vanishes without a value only when its process is going down.
+            // A task vanishes without a value only by a panic, which ends its process or its containment.
             Poll::Ready(Err(oneshot::Canceled)) | Poll::Pending => Poll::Pending,
         }
     }

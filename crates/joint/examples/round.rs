@@ -109,6 +109,7 @@ impl Operator {
             key: self.key.clone(),
             seeds: self.seeds.clone(),
             shard: Window { round, ..Window::first(0) }.shard(0),
+            serial: Default::default(),
             shape,
             network,
             prefix: Bytes::copy_from_slice(&round.to_le_bytes()),
@@ -122,7 +123,8 @@ impl Operator {
 
 /// x AND y AND y AND ... is x AND y, which is checked at the end.
 async fn circuit(mut stream: Stream, layers: u64, words: usize) {
-    let (first, y) = (stream.random(words), stream.random(words));
+    let first = stream.random(&Digest([0; 32]), words);
+    let y = stream.random(&Digest([1; 32]), words);
     let mut x = first.clone();
     for _ in 0..layers {
         x = stream.and(x, &y).await;

@@ -7,7 +7,7 @@ use crate::{
 };
 use bulkhead_host::{DiskError, Host, Spool};
 use bulkhead_primitives::{Committee, Instant, OperatorId, Roster, SecretKey, Shard, Signed, Statement};
-use bulkhead_sharing::{BlockName, Evidence, Seeds, Shape, triples::Block};
+use bulkhead_sharing::{BlockName, CircuitsSerial, Evidence, Seeds, Shape, triples::Block};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use std::sync::Arc;
@@ -24,6 +24,7 @@ pub struct Context {
     pub me: OperatorId,
     pub seeds: Arc<Seeds>,
     pub shard: Shard,
+    pub serial: CircuitsSerial,
     pub shape: Shape,
     pub network: Network,
     pub spool: Spool,
@@ -46,7 +47,7 @@ struct Peer {
 
 impl Context {
     pub fn new(
-        Config { host, roster, key, seeds, shard, shape, network, prefix, spool }: Config,
+        Config { host, roster, key, seeds, shard, serial, shape, network, prefix, spool }: Config,
         sink: Arc<dyn Sink>,
     ) -> Self {
         let (committee, me) = (roster.committee(), seeds.operator());
@@ -61,6 +62,7 @@ impl Context {
             me,
             seeds,
             shard,
+            serial,
             shape,
             network,
             key,
@@ -81,8 +83,15 @@ impl Context {
     }
 
     pub fn block(&self, series: Series, index: u32) -> Block {
-        let name =
-            BlockName::new(self.shard, self.seeds.epoch(), self.shape, series.stream, series.template, index);
+        let name = BlockName::new(
+            self.shard,
+            self.seeds.epoch(),
+            self.serial,
+            self.shape,
+            series.stream,
+            series.template,
+            index,
+        );
         Block::new(&self.seeds, name)
     }
 

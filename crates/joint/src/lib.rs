@@ -40,7 +40,7 @@ pub use wire::MAX_FRAME_BYTES;
 
 use bulkhead_host::{Host, Spool, Task};
 use bulkhead_primitives::{Digest, OperatorId, Roster, SecretKey, Shard};
-use bulkhead_sharing::{CarryPads, Evidence, PadBook, Seeds, Shape, Usage};
+use bulkhead_sharing::{CarryPads, CircuitsSerial, Evidence, PadBook, Seeds, Shape, Usage};
 use bytes::Bytes;
 use context::Context;
 use exchange::Exchange;
@@ -66,6 +66,8 @@ pub struct Config {
     /// This operator's, of the window's epoch.
     pub seeds: Arc<Seeds>,
     pub shard: Shard,
+    /// The caller runs these very circuits, and delivers only frames that were sent under this serial.
+    pub serial: CircuitsSerial,
     pub shape: Shape,
     pub network: Network,
     /// Goes in front of every frame, so that the caller can route frames without copying them.
@@ -147,6 +149,10 @@ impl Computation {
         Self { shared, _tasks: tasks }
     }
 
+    pub fn serial(&self) -> CircuitsSerial {
+        self.shared.context.serial
+    }
+
     /// Takes a frame, without its prefix, from a link that only `from` can have written to. It is quick.
     pub fn deliver(&self, from: OperatorId, frame: Bytes) {
         let context = &self.shared.context;
@@ -210,7 +216,7 @@ impl Computation {
     /// The shard's streams, in order; `None` if they were handed out before, since masks serve only once.
     ///
     /// Call it only when the log has fixed the inputs of the whole window. `inputs` must be a hash of all that
-    /// decides the streams' calls. `previous` are the carry pads of the window before, under that window's own
+    /// decides the streams' calls under this serial. `previous` are the carry pads of the window before, under that window's own
     /// epoch; they may be absent only if nothing reads them.
     pub fn evaluate(
         &self,

@@ -8,8 +8,9 @@ use crate::{
 };
 use bulkhead_primitives::{AuctionId, Digest, Party};
 use bulkhead_sharing::{
-    Carry, CarryPads, GROUP_BITS, Gates, Joint, Layer, Outcome, PadBook, RandomBits, Rows, Shares, Template,
+    Carry, CarryPads, GROUP_BITS, Gates, Joint, Layer, Outcome, PadBook, RandomBits, Shares, Template,
     folding::Unfolder,
+    mask_ledger::{self, Pad},
     opening::{self, Opened, Vector, VectorName},
     triples::{Block, Corrections, Span},
 };
@@ -98,13 +99,20 @@ impl Stream {
         let (seeds, shard) = (&shared.context.seeds, shared.context.shard);
         Self {
             number,
-            name: VectorName { shard, epoch: seeds.epoch(), inputs, stream: number, index: 0 },
+            name: VectorName {
+                shard,
+                epoch: seeds.epoch(),
+                serial: shared.context.serial,
+                inputs,
+                stream: number,
+                index: 0,
+            },
             in_flight: VecDeque::new(),
             cursors: BTreeMap::new(),
             corrections: BTreeMap::new(),
             and_gates: 0,
             exchanges: 0,
-            random: seeds.random_bits(shard, number),
+            random: seeds.random_bits(shard.window),
             pads,
             carry_read,
             carry_write: seeds.carry_pads(shard.window),
@@ -276,19 +284,28 @@ impl Joint for Stream {
         outcome
     }
 
-    fn random(&mut self, words: usize) -> Shares {
-        self.random.draw(words)
+    fn random(&mut self, name: &Digest, words: usize) -> Shares {
+        self.random.draw(name, words)
     }
 
-    fn output_pad(&mut self, recipient: Party, auction: AuctionId, bytes: usize, to: &mut Rows) {
-        self.pads.of(recipient).output_pad(self.name.shard.window, auction, bytes, to);
+    fn add_output_pad(&mut self, recipient: Party, auction: AuctionId, to: [&mut [u8]; 3]) {
+        let window = self.name.shard.window;
+        let pad = Pad::Output { window, recipient, auction };
+        mask_ledger::note_pad(pad, &self.shared.context.seeds, self.name.serial, &to);
+        self.pads.of(recipient).mask_output(window, auction, to);
     }
 
-    fn carry_pad(&mut self, which: Carry, number: u64, bytes: usize, to: &mut Rows) {
-        let pads = match which {
-            Carry::Read => self.carry_read.as_deref().expect("a window that reads a carry is given its pads"),
-            Carry::Write => &self.carry_write,
-        };
-        pads.pad(number, bytes, to);
+    fn add_carry_pad(&mut self, which: Carry, number: u64, to: [&mut [u8]; 3]) {
+        match which {
+            Carry::Read => {
+                let pads = self.carry_read.as_deref().expect("a window that reads a carry is given its pads");
+                pads.mask(number, to);
+            }
+            Carry::Write => {
+                let pad = Pad::Carry { window: self.name.shard.window, number };
+                mask_ledger::note_pad(pad, &self.shared.context.seeds, self.name.serial, &to);
+                self.carry_write.mask(number, to);
+            }
+        }
     }
 }

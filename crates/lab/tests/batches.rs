@@ -2,8 +2,10 @@
 
 #![expect(clippy::unwrap_used, reason = "a test fails by panicking")]
 
-use bulkhead_lab::simulate::{Scenario, stage};
+use bulkhead_lab::simulate::{Cluster, Scenario, stage};
+use bulkhead_protocol::admin::Status;
 use bulkhead_workload::Arbitrary;
+use parking_lot::Mutex;
 use std::sync::Arc;
 
 const LANE: &str = include_str!("../../../examples/lane.bh");
@@ -13,8 +15,14 @@ fn exchanges(batch_bytes: u64) -> u64 {
     let workload = Arbitrary { rounds: 1, auctions: 6, ..Arbitrary::default() };
     let mut scenario = Scenario::calm().deploying(LANE, |interface| workload.generate(interface)).unwrap();
     Arc::get_mut(&mut scenario.exchanges[0]).unwrap().program.batch_bytes = batch_bytes;
-    let staged = stage(0, scenario, async |_| {}).unwrap();
-    staged.audits[0].0.shards[0].publication.cleared.exchanges
+    let exchanges = Mutex::new(0);
+    let watch_costs = async |cluster: &Cluster| {
+        let cost = |status: &Status| Some(status.workers.first()?.computing.costs.first()?.2);
+        let cost = cluster.admin.agreed(cost).await;
+        *exchanges.lock() = cost.exchanges;
+    };
+    stage(0, scenario, watch_costs).unwrap();
+    exchanges.into_inner()
 }
 
 #[test]

@@ -4,6 +4,7 @@
 //! Each frame is one message. Any request may be repeated, and a node that is behind answers only `Status`.
 
 use crate::{
+    circuits::{Circuits, Computing},
     feed::Counters,
     folder::Generation,
     genesis::{Genesis, Unanimous},
@@ -135,12 +136,14 @@ pub struct WorkerStatus {
     /// How many of them it has rejoined and takes bids for.
     pub serving: u64,
     pub counters: Counters,
+    pub computing: Computing,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DeploymentStatus {
     pub id: DeploymentId,
     pub name: String,
+    pub circuits: Circuits,
     /// The earliest window whose inputs are not agreed.
     pub open: Window,
     /// When it closes, in microseconds of Unix time; `None` if it is closed by hand.

@@ -6,6 +6,7 @@
 //! Only a worker on the folder that holds its seat is fed. Any other is told who does, and nothing else.
 
 use crate::{
+    circuits::Computing,
     folder::{Folder, FolderId},
     ledger::{Entry, Snapshot},
     results::{Attestation, Cleared, Publication},
@@ -92,6 +93,8 @@ pub enum Report {
     Unstored(Vec<Shard>),
     /// Once a second.
     Alive(Counters),
+    /// Once a second, and whenever a window has been computed.
+    Computing(Computing),
     /// All the seals that one shard still lacks, for the next block if this operator leads it. Sent once.
     Seals(Vec<HeldSeal>),
 }
@@ -106,6 +109,8 @@ pub struct Counters {
     pub shards_computed: u64,
     /// Those whose results it took from a peer.
     pub shards_adopted: u64,
+    /// How many of its shards have a window now that it cannot compute.
+    pub shards_stalled: u64,
     pub sent_bytes: u64,
     /// How many ANDs' worth of triples wait in its pools now.
     pub triples_ready: u64,

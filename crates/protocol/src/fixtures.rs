@@ -1,6 +1,7 @@
 //! A cluster of seven with known keys and one deployed program, for tests.
 
 use crate::{
+    circuits::{Circuits, CircuitsSerial, Network},
     form::{Form, Giver, InputForm},
     genesis::{FORMAT, Genesis},
     incarnation::{Incarnation, Scope},
@@ -56,6 +57,11 @@ pub fn ledger_of(committee: Committee, shards: u16) -> Ledger {
             party_words: vec![0],
             state_key: None,
             inputs: vec![offers, terms],
+        },
+        first_circuits: Circuits {
+            serial: CircuitsSerial(0),
+            hash: Digest::ZERO,
+            network: Network { round_trip_micros: 1_000, megabits_per_second: 10_000 },
         },
         shards,
         shape: bulkhead_sharing::Shape::SMALL,

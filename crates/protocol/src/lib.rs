@@ -13,6 +13,7 @@
 
 pub mod admin;
 pub mod bidder;
+pub mod circuits;
 pub mod close;
 pub mod feed;
 #[cfg(any(test, feature = "fixtures"))]

@@ -1,6 +1,7 @@
 //! Changes that take the approval of five operators.
 
 use crate::{
+    circuits::Circuits,
     form::Form,
     limits::{Capacity, Quota},
 };
@@ -60,6 +61,11 @@ pub enum Change {
     Retire {
         deployment: DeploymentId,
     },
+    /// Every window that is not stored is computed under these circuits, which must have the next serial.
+    MoveCircuits {
+        deployment: DeploymentId,
+        circuits: Circuits,
+    },
 }
 
 /// A program, and every constant that decides which mask goes on which value.
@@ -72,6 +78,8 @@ pub struct Program {
     /// The hash of the compiled program. A node whose compiler makes another refuses to run it.
     pub hash: Digest,
     pub form: Form,
+    /// Those that it is deployed with. The ledger has the latest.
+    pub first_circuits: Circuits,
     /// Auction `k` is in shard `k % shards`.
     pub shards: u16,
     pub shape: Shape,

@@ -31,6 +31,8 @@ pub fn results_tree(results: &[AuctionResult]) -> merkle::Tree {
     merkle::Tree::new(results.iter().map(AuctionResult::digest).collect())
 }
 
+/// Nothing here may depend on the [circuits](crate::circuits). A window can be computed under two sets of them, and
+/// must have one head all the same.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cleared {
     pub shard: Shard,
@@ -40,10 +42,6 @@ pub struct Cleared {
     pub results: Digest,
     /// The hash of what the shard hands on to the next window.
     pub carry: Digest,
-    /// What it took to compute.
-    pub and_gates: u64,
-    /// How many exchanges followed one another in its longest stream.
-    pub exchanges: u64,
 }
 
 impl Statement for Cleared {

@@ -2,7 +2,7 @@
 
 use bulkhead_primitives::{Committee, Digest, OperatorId, Party, Roster, SecretKey, Signed, Window};
 use bulkhead_sharing::{
-    BlockName, Cpu, GROUP_WORDS, Rows, Seeds, Shape, Shares, Template,
+    BlockName, CircuitsSerial, Cpu, GROUP_WORDS, Rows, Seeds, Shape, Shares, Template,
     folding::Unfolder,
     opening::{self},
     triples::{Block, Corrections, Span},
@@ -28,7 +28,7 @@ fn triples(seeds: &[Arc<Seeds>], shape: Shape, template: Template) -> Option<()>
     let (committee, ands) = (Committee::Seven, shape.block_ands());
     let keys: Vec<_> = (0..7).map(|seed| SecretKey::from_seed(&[seed; 32])).collect();
     let roster = Roster::new(Digest::ZERO, keys.iter().map(|key| key.public().clone()).collect())?;
-    let name = BlockName::new(Window::first(0).shard(0), 0, shape, 0, template, 0);
+    let name = BlockName::new(Window::first(0).shard(0), 0, CircuitsSerial(0), shape, 0, template, 0);
     let blocks: Vec<_> = seeds.iter().map(|seeds| Block::new(seeds, name)).collect();
     let (products, claims): (Vec<_>, Vec<_>) = blocks.iter().map(Block::prove).unzip();
     let products: Vec<_> = committee.operators().zip(products.iter().map(Vec::as_slice)).collect();
@@ -52,7 +52,7 @@ fn triples(seeds: &[Arc<Seeds>], shape: Shape, template: Template) -> Option<()>
     let words = span.groups.len() * GROUP_WORDS;
     let inputs = |at: usize| -> Vec<_> {
         (0..template.inputs() as u8)
-            .map(|input| seeds[at].random_bits(name.shard, input).draw(words))
+            .map(|input| seeds[at].random_bits(name.shard.window).draw(&Digest([input; 32]), words))
             .collect()
     };
     let mut vectors = vec![Vec::new(); 5];

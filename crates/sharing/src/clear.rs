@@ -1,5 +1,5 @@
-use crate::{Carry, Gates, Joint, Layer, Outcome, Rows, Shares, Template, Usage};
-use bulkhead_primitives::{AuctionId, Party, codec};
+use crate::{Carry, Gates, Joint, Layer, Outcome, Shares, Template, Usage};
+use bulkhead_primitives::{AuctionId, Digest, Party, codec};
 use serde::Serialize;
 
 /// A committee of one, which hides nothing: plane 0 of a share is the bit itself. For tests and for counting.
@@ -14,7 +14,6 @@ pub struct InTheClear {
     pub usage: Usage,
     /// Calls so far that would have waited for the network.
     pub exchanges: u64,
-    draws: u64,
 }
 
 impl InTheClear {
@@ -24,9 +23,15 @@ impl InTheClear {
 
     /// Takes a recipient's pad off its private output.
     pub fn open_output(&self, recipient: Party, auction: AuctionId, bytes: &mut [u8]) {
-        let mut pad = vec![0; bytes.len()];
-        fill(&("output", self.window, recipient, auction), &mut pad);
-        bytes.iter_mut().zip(pad).for_each(|(byte, pad)| *byte ^= pad);
+        add_pad(&("output", self.window, recipient, auction), bytes);
+    }
+}
+
+fn add_pad(label: &impl Serialize, bytes: &mut [u8]) {
+    let mut pad = vec![0; bytes.len()];
+    fill(label, &mut pad);
+    for (byte, pad) in bytes.iter_mut().zip(pad) {
+        *byte ^= pad;
     }
 }
 
@@ -63,19 +68,18 @@ impl Joint for InTheClear {
         Outcome { outputs: layer.gates.iter().map(evaluate).collect(), revealed }
     }
 
-    fn random(&mut self, words: usize) -> Shares {
+    fn random(&mut self, name: &Digest, words: usize) -> Shares {
         let mut bits = vec![0u64; words];
-        fill(&("random", self.window, self.draws), bytemuck::cast_slice_mut(&mut bits));
-        self.draws += 1;
+        fill(&("random", self.window, name), bytemuck::cast_slice_mut(&mut bits));
         Shares::public(bits)
     }
 
-    fn output_pad(&mut self, recipient: Party, auction: AuctionId, bytes: usize, to: &mut Rows) {
-        self.open_output(recipient, auction, to.grow(bytes)[0]);
+    fn add_output_pad(&mut self, recipient: Party, auction: AuctionId, to: [&mut [u8]; 3]) {
+        self.open_output(recipient, auction, to[0]);
     }
 
-    fn carry_pad(&mut self, which: Carry, number: u64, bytes: usize, to: &mut Rows) {
+    fn add_carry_pad(&mut self, which: Carry, number: u64, to: [&mut [u8]; 3]) {
         let reader = self.window + u64::from(which == Carry::Write);
-        fill(&("carry", reader, number), to.grow(bytes)[0]);
+        add_pad(&("carry", reader, number), to[0]);
     }
 }

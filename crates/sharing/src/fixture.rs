@@ -1,7 +1,7 @@
 //! A whole committee in one place, for tests.
 
 use crate::{
-    BlockName, Seeds, Shape, Shares, Template,
+    BlockName, CircuitsSerial, Seeds, Shape, Shares, Template,
     opening::{self, VectorName},
     proof::{Answer, Claim},
     triples::Block,
@@ -13,12 +13,18 @@ use std::sync::Arc;
 
 pub const COMMITTEES: [Committee; 2] = [Committee::Four, Committee::Seven];
 pub const SHARD: Shard = Shard { window: Window { deployment: 0, round: 0, stage: 0 }, index: 0 };
-pub const VECTOR: VectorName =
-    VectorName { shard: SHARD, epoch: 0, inputs: Digest::ZERO, stream: 0, index: 0 };
+pub const VECTOR: VectorName = VectorName {
+    shard: SHARD,
+    epoch: 0,
+    serial: CircuitsSerial(0),
+    inputs: Digest::ZERO,
+    stream: 0,
+    index: 0,
+};
 
 /// The first block of a template.
 pub fn block_of(template: Template) -> BlockName {
-    BlockName::new(SHARD, 0, Shape::SMALL, 0, template, 0)
+    BlockName::new(SHARD, 0, CircuitsSerial(0), Shape::SMALL, 0, template, 0)
 }
 
 pub fn triples() -> BlockName {
@@ -50,8 +56,9 @@ impl Everyone {
         self.seeds.iter().map(|seeds| Block::new(seeds, name)).collect()
     }
 
-    pub fn random(&self, stream: u8, words: usize) -> Vec<Shares> {
-        self.seeds.iter().map(|seeds| seeds.random_bits(SHARD, stream).draw(words)).collect()
+    pub fn random(&self, number: u8, words: usize) -> Vec<Shares> {
+        let name = Digest([number; 32]);
+        self.seeds.iter().map(|seeds| seeds.random_bits(SHARD.window).draw(&name, words)).collect()
     }
 
     /// Panics unless every operator's shares are right.

@@ -1,5 +1,5 @@
-use crate::{Rows, Shares, Template};
-use bulkhead_primitives::{AuctionId, Party};
+use crate::{Shares, Template};
+use bulkhead_primitives::{AuctionId, Digest, Party};
 
 /// Which window's carry pads are meant.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -45,7 +45,7 @@ pub struct Outcome {
 
 /// All that a computation needs of the other operators. There is one value for each stream of batches.
 ///
-/// Every operator must make the same calls of `exchange` and `random`, with the same lengths and in the
+/// Every operator must make the same calls of `exchange`, with the same lengths and in the
 /// same order, because a call's place in the stream picks its masks. Nothing here fails: a call waits until
 /// enough operators have answered. Drop a call's future only together with the whole value.
 pub trait Joint: Send {
@@ -65,15 +65,15 @@ pub trait Joint: Send {
         async { outcome.await.outputs.remove(0).remove(0) }
     }
 
-    /// Fresh random bits that nobody knows.
-    fn random(&mut self, words: usize) -> Shares;
+    /// The first `words` of a random string that nobody knows. Within a window it follows from its name alone, in
+    /// any stream and under any circuits.
+    fn random(&mut self, name: &Digest, words: usize) -> Shares;
 
-    /// Appends shares of the first `bytes` of the pad that only `recipient` holds for this auction.
+    /// XORs onto three planes of shares the pad that only `recipient` holds for this auction.
     /// A pad always starts at its beginning, so it must mask one string only.
-    fn output_pad(&mut self, recipient: Party, auction: AuctionId, bytes: usize, to: &mut Rows);
+    fn add_output_pad(&mut self, recipient: Party, auction: AuctionId, to: [&mut [u8]; 3]);
 
-    /// Appends shares of the first `bytes` of a pad that nobody holds. All of a window's shards draw on one
-    /// series of them, by `number`.
+    /// The same with a pad that nobody holds. All of a window's shards draw on one series of them, by `number`.
     /// A pad always starts at its beginning, so it must mask one string only.
-    fn carry_pad(&mut self, which: Carry, number: u64, bytes: usize, to: &mut Rows);
+    fn add_carry_pad(&mut self, which: Carry, number: u64, to: [&mut [u8]; 3]);
 }

@@ -2,7 +2,7 @@
 //! one honest operator used a mask twice, t cheaters could read the difference of the two secrets.
 
 use crate::BlockName;
-use bulkhead_primitives::{AuctionId, DeploymentId, Digest, OperatorId, Party, Shard, Window};
+use bulkhead_primitives::{AuctionId, DeploymentId, Digest, OperatorId, Party, Window};
 use serde::Serialize;
 
 /// Names a key derived from a seed. The derivation adds the genesis, the epoch and the seed's holders.
@@ -10,7 +10,7 @@ use serde::Serialize;
 pub(crate) enum Label {
     PadKey { deployment: DeploymentId, party: Party },
     Carry { written_in: Window },
-    Random { shard: Shard, stream: u8 },
+    Random { window: Window },
     Triples { block: BlockName },
     ProofMasks { block: BlockName, prover: OperatorId },
     EnvelopeCoins { deployment: DeploymentId, party: Party },
@@ -24,13 +24,17 @@ pub(crate) enum PadLabel<'a> {
 }
 
 impl PadLabel<'_> {
-    /// Where the stream starts: 96 bits of a hash, above a 32-bit counter. Only a key's owner can put a sheet
-    /// under it, so nobody gains by searching for two labels that meet.
+    /// Only a key's owner can put a sheet under it, so nobody gains by searching for two labels that meet.
     pub fn start(&self) -> u128 {
-        let mut start = [0; 16];
-        start[4..].copy_from_slice(&Digest::of("pad stream", self).0[..12]);
-        u128::from_le_bytes(start)
+        start_of(&Digest::of("pad stream", self))
     }
+}
+
+/// Where the stream with this name starts: 96 bits of the hash, above a 32-bit counter.
+pub(crate) fn start_of(name: &Digest) -> u128 {
+    let mut start = [0; 16];
+    start[4..].copy_from_slice(&name.0[..12]);
+    u128::from_le_bytes(start)
 }
 
 /// Names one stream under a block's keys.

@@ -17,7 +17,7 @@
 //!
 //! Two invariants hold throughout. Every share is a pure function of the seeds and of public values, so a
 //! retry or a restart sends the same bytes. And every pseudorandom value masks one thing only: `label` lists
-//! all uses of a seed.
+//! all uses of a seed, and in simulations [`mask_ledger`] checks each.
 //!
 //! Seeds and keys have no `Debug` and are zeroed when dropped. Shares have no `Debug`, and are not zeroed.
 
@@ -38,6 +38,7 @@ mod kernel;
 mod label;
 mod large;
 mod lines;
+pub mod mask_ledger;
 pub mod opening;
 mod pads;
 mod prf;
@@ -59,7 +60,7 @@ pub use kernel::Cpu;
 pub use large::Large;
 pub use pads::{CarryPads, HeldPadKeys, PadBook, PadKeys, PadShares};
 pub use seeds::{Holders, RandomBits, Seed, Seeds, WrongSeeds};
-pub use shape::{BlockName, GROUP_BITS, GROUP_WORDS, Shape};
+pub use shape::{BlockName, CircuitsSerial, GROUP_BITS, GROUP_WORDS, Shape};
 pub use shares::{Rows, Shares};
 pub use template::Template;
 pub use usage::Usage;

@@ -6,7 +6,7 @@
 //! neither change a value nor hold it back.
 
 use crate::{
-    GROUP_WORDS, Shares,
+    CircuitsSerial, GROUP_WORDS, Shares,
     field::{Small, subsets},
     folding,
     kernel::{slab_dot, vectorised},
@@ -22,6 +22,7 @@ use std::ops::Range;
 pub struct VectorName {
     pub shard: Shard,
     pub epoch: Epoch,
+    pub serial: CircuitsSerial,
     /// The hash of all that decides what is computed: the program and the agreed input set.
     pub inputs: Digest,
     pub stream: u8,

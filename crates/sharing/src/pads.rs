@@ -102,16 +102,16 @@ impl PadShares {
         self.0.add_to(PadLabel::Sheet { header }.start(), planes);
     }
 
-    /// Appends shares of the pad that [`PadKeys::open_output`] takes off.
-    pub fn output_pad(&self, window: Window, auction: AuctionId, bytes: usize, to: &mut Rows) {
-        self.0.add_to(PadLabel::Output { window, auction }.start(), to.grow(bytes));
+    /// Puts on these shares the pad that [`PadKeys::open_output`] takes off.
+    pub fn mask_output(&self, window: Window, auction: AuctionId, secret: [&mut [u8]; 3]) {
+        self.0.add_to(PadLabel::Output { window, auction }.start(), secret);
     }
 }
 
 impl CarryPads {
-    /// Appends shares of the first `bytes` of the window's pad with this number.
-    pub fn pad(&self, number: u64, bytes: usize, to: &mut Rows) {
-        self.0.add_to(u128::from(number) << 64, to.grow(bytes));
+    /// Puts the window's pad with this number on these shares, or takes it off again.
+    pub fn mask(&self, number: u64, secret: [&mut [u8]; 3]) {
+        self.0.add_to(u128::from(number) << 64, secret);
     }
 }
 

@@ -5,6 +5,7 @@ use crate::{
     field::Small,
     kernel::{Ciphers, vectorised},
     lines::{Line, Trio, transpose},
+    mask_ledger::KeysId,
 };
 use serde::{Deserialize, Serialize};
 use zeroize::ZeroizeOnDrop;
@@ -54,11 +55,12 @@ impl Weights {
 pub(crate) struct Streams {
     ciphers: Ciphers,
     pub weights: Weights,
+    pub id: KeysId,
 }
 
 impl Streams {
     pub fn new(keys: &[Key], weights: impl Iterator<Item = Small> + Clone) -> Self {
-        Self { ciphers: Ciphers::new(keys), weights: Weights::new(weights) }
+        Self { ciphers: Ciphers::new(keys), weights: Weights::new(weights), id: KeysId::of(keys) }
     }
 
     /// The given group of the streams that begin at the counter `start`.

@@ -8,10 +8,10 @@
 use crate::{
     Shares,
     field::Small,
-    label::Label,
+    label::{Label, start_of},
     prf::{Key, Streams},
 };
-use bulkhead_primitives::{Committee, Digest, Epoch, OperatorId, Shard, codec};
+use bulkhead_primitives::{Committee, Digest, Epoch, OperatorId, Window, codec};
 use rand_core::CryptoRng;
 use serde::{Deserialize, Serialize};
 use zeroize::{ZeroizeOnDrop, Zeroizing};
@@ -178,24 +178,21 @@ impl Seeds {
         Streams::new(&self.derive(label), self.weights(self.operator))
     }
 
-    /// The random values of the programs that run in one stream.
-    pub fn random_bits(&self, shard: Shard, stream: u8) -> RandomBits {
-        RandomBits { streams: self.streams(&Label::Random { shard, stream }), draws: 0 }
+    /// The values of `random` in all of a window's auctions.
+    pub fn random_bits(&self, window: Window) -> RandomBits {
+        RandomBits(self.streams(&Label::Random { window }))
     }
 }
 
 /// Shares of bits that no t operators can know or bias.
-pub struct RandomBits {
-    streams: Streams,
-    draws: u64,
-}
+pub struct RandomBits(Streams);
 
 impl RandomBits {
-    pub fn draw(&mut self, words: usize) -> Shares {
+    /// The first `words` of the random string with this name.
+    pub fn draw(&self, name: &Digest, words: usize) -> Shares {
         let mut shares = Shares::zero(words);
         let planes = shares.planes.each_mut().map(|plane| bytemuck::cast_slice_mut(plane));
-        self.streams.add_to(u128::from(self.draws) << 64, planes);
-        self.draws += 1;
+        self.0.add_to(start_of(name), planes);
         shares
     }
 }

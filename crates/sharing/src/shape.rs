@@ -88,6 +88,13 @@ impl Shape {
     }
 }
 
+/// Counts the circuits that a deployment has had. The log ties each serial to one release and one network, for good.
+///
+/// Other circuits give a block's masks to other gates. So the serial is in the name of every block, and of every
+/// vector: what is sent under one serial says nothing about another, and is no evidence there.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct CircuitsSerial(pub u32);
+
 /// One block of prepared products. Each stream takes its own blocks of each template in order, from 0.
 ///
 /// Every mask of the block is derived from this whole name, and every claim about it signs the whole name.
@@ -95,6 +102,7 @@ impl Shape {
 pub struct BlockName {
     pub shard: Shard,
     pub epoch: Epoch,
+    pub serial: CircuitsSerial,
     /// As [`Shape::of_template`] gives it.
     pub shape: Shape,
     pub stream: u8,
@@ -105,9 +113,17 @@ pub struct BlockName {
 }
 
 impl BlockName {
-    pub fn new(shard: Shard, epoch: Epoch, shape: Shape, stream: u8, template: Template, index: u32) -> Self {
+    pub fn new(
+        shard: Shard,
+        epoch: Epoch,
+        serial: CircuitsSerial,
+        shape: Shape,
+        stream: u8,
+        template: Template,
+        index: u32,
+    ) -> Self {
         let wiring = template.wiring().digest;
-        Self { shard, epoch, shape: shape.of_template(template), stream, template, wiring, index }
+        Self { shard, epoch, serial, shape: shape.of_template(template), stream, template, wiring, index }
     }
 
     /// Of products.

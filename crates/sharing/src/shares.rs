@@ -47,6 +47,12 @@ impl Rows {
         self.planes.iter_mut().for_each(Vec::clear);
     }
 
+    /// The last `bytes` of each plane.
+    pub fn tail(&mut self, bytes: usize) -> [&mut [u8]; 3] {
+        let start = self.bytes() - bytes;
+        self.planes.each_mut().map(|plane| &mut plane[start..])
+    }
+
     /// Appends zeros, and returns them.
     pub(crate) fn grow(&mut self, bytes: usize) -> [&mut [u8]; 3] {
         self.planes.each_mut().map(|plane| {

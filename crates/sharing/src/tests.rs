@@ -1,7 +1,8 @@
 //! The algebra from end to end, and the attacks on openings and pads.
 
 use crate::{
-    BlockName, Cpu, Evidence, GROUP_WORDS, Holders, PadKeys, Rows, Seeds, Shape, Shares, Template,
+    BlockName, CircuitsSerial, Cpu, Evidence, GROUP_WORDS, Holders, PadKeys, Rows, Seeds, Shape, Shares,
+    Template,
     field::{Small, subsets},
     fixture::*,
     lines::Slab,
@@ -64,8 +65,9 @@ fn a_ciphertext_turns_into_shares_of_its_plaintext() {
 #[test]
 fn a_recipient_can_take_off_its_output_pad() {
     let (everyone, window) = (Everyone::new(Committee::Seven), Window::first(0));
-    let mut pad =
-        reveal_rows(&everyone, |seeds, rows| seeds.pad_shares(0, PARTY).output_pad(window, 5, 40, rows));
+    let mut pad = reveal_rows(&everyone, |seeds, rows| {
+        seeds.pad_shares(0, PARTY).mask_output(window, 5, rows.grow(40))
+    });
     assert_ne!(pad, [0; 40]);
     pad_keys(&everyone).open_output(window, 5, &mut pad);
     assert_eq!(pad, [0; 40]);
@@ -121,25 +123,37 @@ fn no_two_uses_share_a_mask() {
         for (window, index) in windows.into_iter().flat_map(|window| [(window, 0), (window, 1)]) {
             let shapes = [0, 1].map(|doublings| Shape::new(2, doublings).unwrap());
             let (and, join) = (Template::AND, Template::join(2));
-            for (shape, stream, template, block) in
-                [(1, 0, and, 0), (0, 0, and, 0), (1, 1, and, 0), (1, 0, and, 1), (1, 0, join, 0)]
-            {
-                let name = BlockName::new(window.shard(index), epoch, shapes[shape], stream, template, block);
+            for (serial, shape, stream, template, block) in [
+                (0, 1, 0, and, 0),
+                (1, 1, 0, and, 0),
+                (0, 0, 0, and, 0),
+                (0, 1, 1, and, 0),
+                (0, 1, 0, and, 1),
+                (0, 1, 0, join, 0),
+            ] {
+                let shard = window.shard(index);
+                let name = BlockName::new(
+                    shard,
+                    epoch,
+                    CircuitsSerial(serial),
+                    shapes[shape],
+                    stream,
+                    template,
+                    block,
+                );
                 let zeros = vec![Shares::zero(name.gate_groups() * GROUP_WORDS); template.inputs()];
                 let span = Span { groups: 0..name.gate_groups(), first_in_block: 0 };
                 let mut masks = Vec::new();
                 crate::triples::Block::new(&seeds, name).mask(&span, &zeros, &mut masks);
                 note(&masks);
             }
-            for stream in 0..2 {
-                let mut random = seeds.random_bits(window.shard(index), stream);
-                (0..2).for_each(|_| note(bytemuck::cast_slice(&random.draw(50).planes[0])));
-            }
+            let draw = seeds.random_bits(window).draw(&Digest::of("draw", &index), 50);
+            note(bytemuck::cast_slice(&draw.planes[0]));
             let mut rows = Rows::default();
-            seeds.carry_pads(window).pad(index.into(), 400, &mut rows);
+            seeds.carry_pads(window).mask(index.into(), rows.grow(400));
             for party in [PARTY, Party { role: 0, ..PARTY }, Party { number: 4, ..PARTY }] {
                 let pads = seeds.pad_shares(window.deployment, party);
-                pads.output_pad(window, index.into(), 400, &mut rows);
+                pads.mask_output(window, index.into(), rows.grow(400));
                 pads.share_sheet(
                     &Digest::of("header", &(window.round, window.stage, index)),
                     &[0; 400],
@@ -157,7 +171,7 @@ fn every_template_computes_its_polynomials_on_shares() {
         COMMITTEES.map(Everyone::new).iter().flat_map(|it| Template::all().map(move |t| (it, t)))
     {
         let committee = everyone.committee;
-        let name = BlockName::new(SHARD, 0, Shape::new(1, 9).unwrap(), 0, template, 0);
+        let name = BlockName::new(SHARD, 0, CircuitsSerial(0), Shape::new(1, 9).unwrap(), 0, template, 0);
         let blocks = everyone.blocks(name);
         let products: Vec<_> = blocks.iter().map(|block| block.products()).collect();
         let from_all = Corrections::from_all(committee, &numbered(&products)).unwrap();
@@ -306,6 +320,7 @@ fn a_replayed_vector_frames_nobody() {
         VectorName { index: 1, ..VECTOR },
         VectorName { stream: 1, ..VECTOR },
         VectorName { epoch: 1, ..VECTOR },
+        VectorName { serial: CircuitsSerial(1), ..VECTOR },
         VectorName { inputs: Digest([1; 32]), ..VECTOR },
         VectorName { shard: SHARD.window.shard(1), ..VECTOR },
         VectorName { shard: SHARD.window.next(1).shard(0), ..VECTOR },

@@ -21,6 +21,7 @@ use crate::{
     kernel::{slab_dot, vectorised},
     label::{Label, Part},
     lines::{Slab, Trio},
+    mask_ledger::{self, Purpose},
     opening::{self, Opened},
     prf::{Draw, Streams, Weights},
     template::{Step, Wiring},
@@ -126,7 +127,27 @@ impl Block {
     /// Each input of each group of gates has a place of its own in the stream, so that no mask covers two bits.
     #[inline(always)]
     fn draw_input_mask(&self, gates: usize, input: usize, into: &mut Draw) {
-        self.streams.draw(Part::InputMask.start(), gates * self.wiring.inputs + input, into);
+        self.streams.draw(Part::InputMask.start(), self.place_of_input(gates, input), into);
+    }
+
+    #[inline(always)]
+    fn place_of_input(&self, gates: usize, input: usize) -> usize {
+        gates * self.wiring.inputs + input
+    }
+
+    fn note_input_masks(&self, span: &Span, inputs: &[Shares]) {
+        for (group, gates) in span.groups.clone().zip(span.first_in_block..) {
+            for (input, shares) in inputs.iter().enumerate() {
+                let place = Part::InputMask.start() + self.place_of_input(gates, input) as u128;
+                let covered = shares.load(group);
+                mask_ledger::note(
+                    Purpose::GateInput,
+                    self.streams.id,
+                    place,
+                    &[bytemuck::bytes_of(&covered)],
+                );
+            }
+        }
     }
 
     /// This operator's products, of [`BlockName::bytes`].
@@ -153,6 +174,7 @@ impl Block {
                 );
             },
         );
+        mask_ledger::note(Purpose::Products, self.streams.id, Part::ProductMask.start(), &[&products]);
         products
     }
 
@@ -160,6 +182,9 @@ impl Block {
     pub fn mask(&self, span: &Span, inputs: &[Shares], to: &mut Vec<u8>) {
         assert_eq!(inputs.len(), self.wiring.inputs);
         assert!(span.first_in_block + span.groups.len() <= self.name.gate_groups());
+        if mask_ledger::is_recording() {
+            self.note_input_masks(span, inputs);
+        }
         vectorised(
             #[inline(always)]
             || {

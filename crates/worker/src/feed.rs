@@ -184,6 +184,8 @@ impl Follower {
             evidence: Default::default(),
             rummaging: Default::default(),
             counters: Default::default(),
+            costs: Default::default(),
+            refusals: Default::default(),
             failures: failed,
         });
         Ok((

@@ -29,7 +29,7 @@ mod worker;
 
 use bulkhead_folder::OwnFolder;
 use bulkhead_host::{DiskError, Host};
-use bulkhead_primitives::SecretKey;
+use bulkhead_primitives::{Digest, SecretKey};
 use bulkhead_protocol::{feed::Counters, operator::Operator};
 use std::{convert::Infallible, io, time::Duration};
 
@@ -47,6 +47,8 @@ pub struct Config {
     pub grace: Option<Duration>,
     /// What it may take in all. See `memory`.
     pub memory_bytes: u64,
+    /// The hash of the circuits that it has: `bulkhead_deployment::CIRCUITS_HASH`, unless it is simulated.
+    pub circuits_hash: Digest,
 }
 
 impl Config {
@@ -60,6 +62,7 @@ impl Config {
             cold: operator.policy.cold,
             grace: operator.policy.grace(),
             memory_bytes: operator.policy.memory_bytes(),
+            circuits_hash: bulkhead_deployment::CIRCUITS_HASH,
         })
     }
 }

@@ -2,7 +2,9 @@
 
 use bulkhead_host::{Limits, LinkKind};
 use bulkhead_primitives::{DeploymentId, Party, Shard, Signed, Window, codec};
-use bulkhead_protocol::{bidder::MAX_REQUEST_BYTES, record::Piece, results::Cleared};
+use bulkhead_protocol::{
+    bidder::MAX_REQUEST_BYTES, circuits::CircuitsSerial, record::Piece, results::Cleared,
+};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -23,7 +25,7 @@ pub enum Greeting {
     /// From another operator's worker for this shard. Each frame after it is a [`Note`].
     Counterpart { deployment: DeploymentId, index: u16 },
     /// The same, for the computation, whose bulk must never keep a seal or a vote waiting. Each frame after
-    /// it is a [`Window`], then a message of `bulkhead_joint`.
+    /// it is a [`JointHeader`], then a message of `bulkhead_joint`.
     Joint { deployment: DeploymentId, index: u16 },
     /// From another worker of this operator. Each frame after it, both ways, is a [`Relayed`].
     Sibling,
@@ -61,8 +63,17 @@ pub struct Relayed {
     pub frame: Bytes,
 }
 
-/// Splits a frame of the computation into its window and the rest, without copying.
-pub fn split_window(frame: &Bytes) -> Option<(Window, Bytes)> {
-    let (window, rest) = codec::decode_start(frame).ok()?;
-    Some((window, frame.slice_ref(rest)))
+/// Says which computation a frame belongs to.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JointHeader {
+    pub window: Window,
+    pub serial: CircuitsSerial,
+}
+
+impl JointHeader {
+    /// Splits a frame into its header and the rest, without copying.
+    pub fn split(frame: &Bytes) -> Option<(Self, Bytes)> {
+        let (header, rest) = codec::decode_start(frame).ok()?;
+        Some((header, frame.slice_ref(rest)))
+    }
 }

@@ -4,6 +4,7 @@ use crate::{Config, Error, Health, latest::Latest, memory::Budgets, shard::Post,
 use bulkhead_host::{Host, Sender, Spool, Task};
 use bulkhead_primitives::{DeploymentId, OperatorId, Roster, SecretKey, Signed, Statement, codec};
 use bulkhead_protocol::{
+    circuits::{Computing, Cost, Stall},
     feed::{Counters, Report},
     incarnation::Life,
     ledger::Entry,
@@ -39,6 +40,10 @@ pub struct Worker {
     /// each look at once would take a thread.
     pub rummaging: tokio::sync::Mutex<()>,
     pub counters: Mutex<Counters>,
+    /// For each shard, what the windows that this process has computed took.
+    pub costs: Mutex<BTreeMap<(DeploymentId, u16), Cost>>,
+    /// The shards whose program this release cannot run at all, and why.
+    pub refusals: Mutex<BTreeMap<(DeploymentId, u16), String>>,
     pub failures: mpsc::UnboundedSender<Error>,
 }
 
@@ -97,6 +102,22 @@ impl Worker {
         self.report(&Report::Serving(serving.map(|post| (post.deployment, post.index)).collect()));
     }
 
+    pub fn report_computing(&self) {
+        let costs =
+            self.costs.lock().iter().map(|(&(deployment, index), &cost)| (deployment, index, cost)).collect();
+        self.report(&Report::Computing(Computing { stalls: self.stalls(), costs }));
+    }
+
+    fn stalls(&self) -> Vec<Stall> {
+        let mut stalls: Vec<_> = self.posts().iter().filter_map(|post| post.first_stall()).collect();
+        let view = self.view();
+        for (&(deployment, index), reason) in &*self.refusals.lock() {
+            let shard = view.deployment(deployment).first_open().shard(index);
+            stalls.push(Stall { shard, reason: reason.clone() });
+        }
+        stalls
+    }
+
     /// Says all that is worth repeating, again and again.
     pub async fn keep_reporting(self: Arc<Self>, watcher: impl Fn(Health)) {
         loop {
@@ -105,6 +126,7 @@ impl Worker {
             self.report(&Report::Alive(health.counters));
             self.report_serving();
             self.report(&Report::Unstored(self.posts().iter().map(|post| post.first_unstored()).collect()));
+            self.report_computing();
             self.press_evidence();
             self.host.sleep(HEARTBEAT).await;
         }
@@ -114,7 +136,8 @@ impl Worker {
         let (posts, sent_bytes) = (self.posts(), self.host.sent_bytes());
         let triples_ready = posts.iter().map(|post| post.triples_ready()).sum();
         let is_fed = self.control.lock().as_ref().is_some_and(|control| !control.is_closed());
-        let counters = Counters { triples_ready, sent_bytes, ..*self.counters.lock() };
+        let shards_stalled = self.stalls().len() as u64;
+        let counters = Counters { triples_ready, sent_bytes, shards_stalled, ..*self.counters.lock() };
         Health {
             ready: is_fed && posts.iter().all(|post| post.is_serving()),
             windows: (counters.shards_computed + counters.shards_adopted) / posts.len().max(1) as u64,

@@ -1,5 +1,6 @@
 mod limits;
 
+use super::status::describe_circuits;
 use crate::{
     access::{self, Access},
     deployment::Compilation,
@@ -8,6 +9,7 @@ use crate::{
 };
 use anyhow::{Context, Result, ensure};
 use bulkhead_client::Admin;
+use bulkhead_deployment::CIRCUITS_HASH;
 use bulkhead_harness::record::PublicRecord;
 use bulkhead_host::Host;
 use bulkhead_language::interface::Interface;
@@ -119,6 +121,16 @@ enum Action {
         #[arg(long, default_value_t = 0, requires = "round")]
         stage: u8,
     },
+    /// Move a deployment to this release's circuits, or tune them for another network
+    ///
+    /// Only workers of this release compute its windows from then on, those that are waiting included. Its bids,
+    /// results and lasting state stay as they are.
+    Circuits {
+        /// The name under which the program is deployed
+        deployment: String,
+        #[command(flatten)]
+        tuning: Tuning,
+    },
     /// Make the rounds that are open the last
     Retire {
         /// The name under which the program is deployed
@@ -135,6 +147,16 @@ struct Clock {
     /// [default: one period from now]
     #[arg(long, value_name = "SECONDS", requires = "period")]
     first_close: Option<u64>,
+}
+
+#[derive(Debug, clap::Args)]
+struct Tuning {
+    /// The round trip between operators to tune for [default: as it is]
+    #[arg(long, value_name = "MILLISECONDS", value_parser = clap::value_parser!(u32).range(..=60_000))]
+    for_rtt_ms: Option<u32>,
+    /// The bandwidth of an operator to tune for [default: as it is]
+    #[arg(long, value_name = "MBIT/S", value_parser = clap::value_parser!(u32).range(1..))]
+    for_mbit: Option<u32>,
 }
 
 struct Office {
@@ -234,11 +256,32 @@ impl Office {
                 }
                 Ok(format!("closing round {round}, stage {stage}"))
             }
+            Action::Circuits { deployment, tuning } => self.move_circuits(&deployment, &tuning).await,
             Action::Retire { deployment: name } => {
                 self.enact(Change::Retire { deployment: self.find(&name).await?.0.id }).await?;
                 Ok(format!("retired `{name}`"))
             }
         }
+    }
+
+    async fn move_circuits(&self, name: &str, tuning: &Tuning) -> Result<String> {
+        // This also checks that our compiler still makes the deployed program.
+        let (deployment, _) = self.find(name).await?;
+        let current = deployment.circuits();
+        let mut network = current.network;
+        if let Some(millis) = tuning.for_rtt_ms {
+            network.round_trip_micros = millis * 1_000;
+        }
+        if let Some(megabits) = tuning.for_mbit {
+            network.megabits_per_second = megabits;
+        }
+        // An administrator who comes after the others have moved it must not start another motion.
+        if current.hash == CIRCUITS_HASH && current.network == network {
+            return Ok(format!("`{name}` is on these circuits already: {}", describe_circuits(&current)));
+        }
+        let circuits = current.next(CIRCUITS_HASH, network);
+        self.enact(Change::MoveCircuits { deployment: deployment.id, circuits }).await?;
+        Ok(format!("moved `{name}` to the circuits with {}", describe_circuits(&circuits)))
     }
 
     async fn enact(&self, change: Change) -> Result<()> {

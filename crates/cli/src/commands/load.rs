@@ -111,21 +111,21 @@ pub fn run(arguments: Arguments) -> Result<()> {
         }),
     };
 
-    let mut report = SliceReport { load, index, rounds: Vec::new() };
+    let mut report = SliceReport { load, index, rounds: Vec::new(), cost: Default::default() };
     let keep = |round: PlayedRound| {
         eprintln!("round {}: close to result: {}", round.round, round.figures.close_to_result.percentiles());
         report.rounds.push(script.sum_up(round));
     };
     let played = runtime.block_on(play(setting, script.clone(), keep))?;
+    report.cost = runtime.block_on(played.cost());
     let written = fs::write(&arguments.out, serde_json::to_string(&report)? + "\n");
     written.with_context(|| format!("cannot write {}", arguments.out.display()))?;
     runtime.block_on(played.retire())?;
     if of == 1 {
         return Ok(writeln!(std::io::stdout(), "{}", SliceReport::merge(vec![report])?)?);
     }
-    let and_gates = report.rounds.iter().map(|round| round.and_gates).sum();
     let figures: Vec<_> = report.rounds.into_iter().map(|round| round.figures).collect();
-    writeln!(std::io::stdout(), "{}", Report { and_gates, ..Report::of(&figures) })?;
+    writeln!(std::io::stdout(), "{}", Report::of(&figures).with_cost(report.cost))?;
     eprintln!("The results are not checked until `bulkhead merge` has the reports of all {of} slices.");
     Ok(())
 }

@@ -1,7 +1,10 @@
 use crate::access::Operators;
 use anyhow::{Result, bail};
-use bulkhead_primitives::Time;
-use bulkhead_protocol::admin::{DeploymentStatus, PeerStatus, Phase, Request, Status, WorkerStatus};
+use bulkhead_primitives::{Time, Window};
+use bulkhead_protocol::{
+    admin::{DeploymentStatus, PeerStatus, Phase, Request, Status, WorkerStatus},
+    circuits::{Circuits, Stall},
+};
 use std::{
     fmt::Display,
     io::{self, Write},
@@ -76,8 +79,18 @@ fn describe(status: &Status, now: Time) -> Vec<String> {
         );
         line("peers", list(status.peers.iter().map(peer)));
     }
-    status.deployments.iter().for_each(|it| line("program", deployment(it, now)));
-    status.workers.iter().for_each(|it| line("worker", worker(it)));
+    for program in &status.deployments {
+        line("program", deployment(program, now));
+        line("circuits", format!("{}: {}", program.name, describe_circuits(&program.circuits)));
+    }
+    for process in &status.workers {
+        line("worker", worker(process));
+        if process.alive {
+            for stall in &process.computing.stalls {
+                line("STALLED", describe_stall(status, &process.address, stall));
+            }
+        }
+    }
     status
         .motions
         .iter()
@@ -168,9 +181,23 @@ fn deployment(status: &DeploymentStatus, now: Time) -> String {
     )
 }
 
-fn worker(
-    WorkerStatus { address, folder: _, alive, draining, shards, serving, counters }: &WorkerStatus,
-) -> String {
+pub fn describe_circuits(Circuits { serial, hash, network }: &Circuits) -> String {
+    format!(
+        "serial {}, hash {:.16}, for {} ms and {} Mbit/s",
+        serial.0,
+        hash.to_string(),
+        f64::from(network.round_trip_micros) / 1e3,
+        network.megabits_per_second
+    )
+}
+
+fn describe_stall(status: &Status, worker: &str, Stall { shard, reason }: &Stall) -> String {
+    let Window { deployment, round, stage } = shard.window;
+    let name = status.deployments.get(deployment as usize).map_or("a deployment", |it| &it.name);
+    format!("{worker} cannot compute {name}, round {round}, stage {stage}, shard {}: {reason}", shard.index)
+}
+
+fn worker(WorkerStatus { address, alive, draining, shards, serving, counters, .. }: &WorkerStatus) -> String {
     let (draining, shards) = (if *draining { ", draining" } else { "" }, shards.len());
     if !alive {
         return format!("{address}: silent{draining}, {shards} shards waiting");

@@ -105,6 +105,7 @@ pub fn of_worker(ready: bool, counters: &Counters) -> Reading {
     page.one("bids_cleared_total", "Bids computed on.", counters.bids_cleared);
     page.one("and_gates_total", "ANDs computed on shares.", counters.and_gates);
     page.one("triples_ready", "ANDs for which triples are in the pool.", counters.triples_ready);
+    page.one("shards_stalled", "Shards with a window that cannot be computed here.", counters.shards_stalled);
     page.one("shards_computed_total", "Shards of windows computed here.", counters.shards_computed);
     page.one(
         "shards_adopted_total",

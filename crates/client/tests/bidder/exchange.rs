@@ -173,6 +173,7 @@ fn boot(world: &World, cluster: &Cluster, operator: OperatorId, policy: Policy) 
             cold: false,
             grace: policy.grace(),
             memory_bytes: policy.memory_bytes(),
+            circuits_hash: bulkhead_deployment::CIRCUITS_HASH,
         };
         host.spawn(bulkhead_worker::run(host.clone(), config, key.clone())).detach();
     }

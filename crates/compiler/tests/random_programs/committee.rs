@@ -7,8 +7,8 @@ use crate::central::RANDOM_WORD;
 use bulkhead_compiler::{Compiled, Mechanism};
 use bulkhead_engine::{Batch, Cleared, Engine, Seat};
 use bulkhead_language::ir::Op;
-use bulkhead_primitives::{AuctionId, Outcome, Party, Window};
-use bulkhead_sharing::{Carry, InTheClear, Joint, Layer, Rows, Shares};
+use bulkhead_primitives::{AuctionId, Digest, Outcome, Party, Window};
+use bulkhead_sharing::{Carry, InTheClear, Joint, Layer, Shares};
 use bulkhead_workload::{Line, Row, Workload};
 use futures::FutureExt;
 use rand::{RngExt, rngs::StdRng, seq::SliceRandom};
@@ -156,9 +156,9 @@ fn is_committed(compiled: &Compiled, input: usize) -> bool {
     })
 }
 
-fn append(byte: u8, bytes: usize, to: &mut Rows) {
-    for (plane, byte) in to.planes.iter_mut().zip([byte, 0, 0]) {
-        plane.resize(plane.len() + bytes, byte);
+fn add_pad(pad: u8, to: &mut [u8]) {
+    for byte in to {
+        *byte ^= pad;
     }
 }
 
@@ -174,16 +174,16 @@ impl Joint for Operator<'_> {
         outcome
     }
 
-    fn random(&mut self, words: usize) -> Shares {
+    fn random(&mut self, _: &Digest, words: usize) -> Shares {
         Shares::public(vec![RANDOM_WORD; words])
     }
 
-    fn output_pad(&mut self, recipient: Party, _: AuctionId, bytes: usize, to: &mut Rows) {
-        append(self.pad_of(recipient), bytes, to);
+    fn add_output_pad(&mut self, recipient: Party, _: AuctionId, to: [&mut [u8]; 3]) {
+        add_pad(self.pad_of(recipient), to[0]);
     }
 
-    fn carry_pad(&mut self, _: Carry, _: u64, bytes: usize, to: &mut Rows) {
-        append(self.pad, bytes, to);
+    fn add_carry_pad(&mut self, _: Carry, _: u64, to: [&mut [u8]; 3]) {
+        add_pad(self.pad, to[0]);
     }
 }
 

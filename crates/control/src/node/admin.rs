@@ -115,6 +115,7 @@ impl Node {
         DeploymentStatus {
             id: deployment.id,
             name: deployment.program.name.clone(),
+            circuits: deployment.circuits(),
             open,
             closes: Some(last_close).filter(|close| *close != Time::NEVER).map(|close| close.unix_micros),
             close_moved_ms: last_close.since(scheduled).as_millis() as u64,

@@ -12,6 +12,7 @@ use crate::{
 use bulkhead_primitives::{DeploymentId, Digest, Epoch, Instant, OperatorId, Window, codec};
 use bulkhead_protocol::{
     admin::WorkerStatus,
+    circuits::Computing,
     feed::{Counters, Feed, Report, Served},
     ledger::{Deployment, Entry, Stand},
 };
@@ -51,6 +52,7 @@ struct Worker {
     heard: Instant,
     serving: BTreeSet<Post>,
     counters: Counters,
+    computing: Computing,
 }
 
 impl Worker {
@@ -108,6 +110,7 @@ impl Workers {
                 heard: now,
                 serving: BTreeSet::new(),
                 counters: Counters::default(),
+                computing: Computing::default(),
             });
             self.all.len() - 1
         })
@@ -264,6 +267,7 @@ impl Node {
                     self.note_grace(address, moment).await?;
                 }
             }
+            Some(Report::Computing(computing)) => worker.computing = computing,
             Some(Report::Serving(posts)) => {
                 worker.serving = posts.into_iter().collect();
                 if !worker.serving.is_subset(&self.vault.contents.served) {
@@ -425,6 +429,7 @@ impl Node {
                 serving: shards.iter().filter(|post| alive && worker.serving.contains(post)).count() as u64,
                 shards,
                 counters: worker.counters,
+                computing: worker.computing.clone(),
             }
         };
         self.workers.all.iter().map(describe).collect()

@@ -149,8 +149,7 @@ impl Told {
 
 fn cleared(ledger: &Ledger, shard: Shard) -> Certificate<Cleared> {
     let (committee, results) = (ledger.roster().committee(), Digest::of("results", &shard));
-    let cleared =
-        Cleared { shard, agreed_set: Digest::ZERO, results, carry: Digest::ZERO, and_gates: 0, exchanges: 0 };
+    let cleared = Cleared { shard, agreed_set: Digest::ZERO, results, carry: Digest::ZERO };
     let votes: Vec<_> = committee.operators().map(|signer| sign(ledger, signer, cleared.clone())).collect();
     Certificate::gather(&cleared, &votes, committee).unwrap()
 }

@@ -101,9 +101,7 @@ impl Inheritance {
             return Err(BAD_CARRY);
         }
         if secret.bytes() > 0 {
-            let mut pad = Rows::default();
-            joint.carry_pad(Carry::Read, pad_number, secret.bytes(), &mut pad);
-            bytes::mask_tail(&mut secret, &pad);
+            joint.add_carry_pad(Carry::Read, pad_number, secret.tail(secret.bytes()));
         }
         Ok(Self { key, guilty, clear, pad_number, secret })
     }
@@ -259,9 +257,7 @@ impl Bequest {
         }
         let has_secret = masked.bytes() > start;
         if has_secret {
-            let mut pad = Rows::default();
-            joint.carry_pad(Carry::Write, pad_number, masked.bytes() - start, &mut pad);
-            bytes::mask_tail(masked, &pad);
+            joint.add_carry_pad(Carry::Write, pad_number, masked.tail(masked.bytes() - start));
         }
         Sealed {
             key: inheritance.key.clone(),

@@ -83,16 +83,13 @@ impl Outputs {
         }
         entries.sort_by_key(|&(party, ..)| party);
 
-        let mut pad = Rows::default();
         let write = |entries: &[(Party, &Parcel, usize)]| {
             let (recipient, start) = (entries[0].0, masked.bytes());
             for &(_, parcel, place) in entries {
                 bytes::put_public(masked, TAG, parcel.output as u64);
                 parcel.values.iter().for_each(|value| value.write_shares(parcel.level(), place, masked));
             }
-            pad.clear();
-            joint.output_pad(recipient, auction, masked.bytes() - start, &mut pad);
-            bytes::mask_tail(masked, &pad);
+            joint.add_output_pad(recipient, auction, masked.tail(masked.bytes() - start));
             (recipient, start..masked.bytes())
         };
         entries.chunk_by(|a, b| a.0 == b.0).map(write).collect()

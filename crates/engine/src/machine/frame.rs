@@ -1,7 +1,11 @@
 //! The lanes in which a block runs.
 
+use crate::segments::Segments;
 use bulkhead_circuit::Route;
-use std::sync::{Arc, LazyLock, OnceLock};
+use std::{
+    ops::Range,
+    sync::{Arc, LazyLock, OnceLock},
+};
 
 type LazyRoute = LazyLock<Route, Box<dyn FnOnce() -> Route + Send>>;
 
@@ -11,13 +15,15 @@ pub struct Frame {
     pub lanes: usize,
     pub depth: usize,
     parent: Option<(Arc<Frame>, LazyRoute)>,
+    /// In the body of a `Map`, the lists whose rows the lanes are.
+    lists: Option<Arc<Segments>>,
     /// From the frame around this one at each depth.
     routes: Vec<OnceLock<Route>>,
 }
 
 impl Frame {
     pub fn outermost(lanes: usize) -> Arc<Self> {
-        Arc::new(Self { lanes, depth: 0, parent: None, routes: Vec::new() })
+        Arc::new(Self { lanes, depth: 0, parent: None, lists: None, routes: Vec::new() })
     }
 
     /// `owners` leads from this frame to the new one. It is called only if the body uses something from here.
@@ -26,8 +32,38 @@ impl Frame {
         lanes: usize,
         owners: impl FnOnce() -> Route + Send + 'static,
     ) -> Arc<Self> {
+        Arc::new(self.child(lanes, owners))
+    }
+
+    /// A frame with a lane for each row of this frame's lists.
+    pub fn of_rows(self: &Arc<Self>, lists: &Arc<Segments>) -> Arc<Self> {
+        let segments = lists.clone();
+        let child = self.child(lists.rows(), move || segments.owners().clone());
+        Arc::new(Self { lists: Some(lists.clone()), ..child })
+    }
+
+    fn child(self: &Arc<Self>, lanes: usize, owners: impl FnOnce() -> Route + Send + 'static) -> Self {
         let parent = Some((self.clone(), LazyRoute::new(Box::new(owners))));
-        Arc::new(Self { lanes, depth: self.depth + 1, parent, routes: vec![OnceLock::new(); self.depth] })
+        Self { lanes, depth: self.depth + 1, parent, lists: None, routes: vec![OnceLock::new(); self.depth] }
+    }
+
+    /// Cuts the lanes into runs: the rows of each list in the body of a `Map`, and single lanes anywhere else.
+    pub fn runs(&self) -> Vec<Range<u32>> {
+        match &self.lists {
+            Some(lists) => lists.runs().filter(|run| !run.is_empty()).collect(),
+            None => (0..self.lanes as u32).map(|lane| lane..lane + 1).collect(),
+        }
+    }
+
+    /// The lane of the outermost frame to which a lane belongs, and its row in each `Map` around it, outermost first.
+    pub fn locate(&self, lane: u32) -> (usize, Vec<u32>) {
+        let Some((parent, owners)) = &self.parent else { return (lane as usize, Vec::new()) };
+        let owner = owners.indices()[lane as usize];
+        let (outermost, mut rows) = parent.locate(owner);
+        if let Some(lists) = &self.lists {
+            rows.push(lane - lists.run(owner as usize).start);
+        }
+        (outermost, rows)
     }
 
     /// From the frame around this one at that depth, or `None` if that is this one.

@@ -34,8 +34,7 @@ impl<J: Joint> Machine<'_, J> {
         frame: &Arc<Frame>,
     ) -> Result<Vec<Data>, Error> {
         let (segments, rows) = self.table(lists, frame)?;
-        let owners = segments.clone();
-        let inner = frame.inner(segments.rows(), move || owners.owners().clone());
+        let inner = frame.of_rows(&segments);
         let results = self.run_body(body, &inner, rows).await?;
         Ok(results.into_iter().map(|rows| rows.nested(&segments)).collect())
     }

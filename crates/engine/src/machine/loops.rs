@@ -32,7 +32,9 @@ impl<J: Joint> Machine<'_, J> {
                     &rows,
                     &Route::new(segments.rows(), places.collect()),
                 )?);
+                self.turns.push(turn);
                 carried = self.run_body(body, &inner, carried).await?;
+                self.turns.pop();
             }
             turn = shortest;
 

@@ -10,6 +10,7 @@ mod idempotent;
 mod lists;
 mod loops;
 mod plan;
+mod random;
 mod reach;
 mod scalars;
 mod sort;
@@ -86,6 +87,7 @@ pub async fn run(
         joint,
         bindings,
         unopened: Vec::new(),
+        turns: Vec::new(),
         given,
         effects,
     };
@@ -106,6 +108,8 @@ struct Machine<'a, J> {
     bindings: Vec<Option<Binding>>,
     /// Declassified, but still in shares. They are opened together, once any of them is read.
     unopened: Vec<Var>,
+    /// The turn that each of the running loops is in, outermost first.
+    turns: Vec<u32>,
     /// The rows of the longest input, in all auctions together.
     bids: usize,
     given: Given<'a>,
@@ -232,10 +236,7 @@ impl<J: Joint> Machine<'_, J> {
                 auction.parameters.get(*word).map_or(0, |word| word & ty.scalar.mask())
             }),
             Op::Recall(state) => self.given.state[*state].clone(),
-            Op::Random => {
-                let wires = self.circuit.random(frame.lanes, ty.scalar.bits() as usize, self.joint);
-                Column::from_wires(ty.scalar, frame.lanes, wires)
-            }
+            Op::Random => self.random(result, frame),
             Op::Declassify { value, when, .. } => self.declassify(*value, *when, result, frame)?,
             _ => {
                 let operands = self.columns(&op.operands(), frame)?;

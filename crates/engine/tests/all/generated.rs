@@ -1,9 +1,7 @@
 //! The engine against the central interpreter, on random programs.
 
-use crate::{examples::engine, generator::Generator, scattered::Scattered, sums, tournaments};
-use bulkhead_compiler::Compiled;
+use crate::{generator::Generator, scattered::Scattered};
 use bulkhead_engine::{Engine, Shape, rehearse_with};
-use bulkhead_primitives::Digest;
 use bulkhead_workload::{Arbitrary, compare, evaluate};
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -41,26 +39,4 @@ fn random_programs_give_the_central_results() {
             assert!(reached.get(&(name.into(), shared)) > Some(&10), "{name}, on shares: {shared}");
         }
     }
-}
-
-/// Operators that gave one triple to different gates would reveal the difference of their operands. So this
-/// must hold on every machine, and whoever changes the engine so that it fails must raise the version with it.
-/// A change to the generated programs or their bids calls only for a new fingerprint.
-#[test]
-fn the_version_fixes_which_gate_takes_which_triple() {
-    let generated = (0..30).map(|seed| Engine::new(Arc::new(Generator::program(seed))));
-    let merging = engine(&tournaments::program("some.smallest(3, |offer| offer.price)"), false);
-    let arithmetic =
-        "(rows.key_reaching(some.count(), |row| row.key, |row| row.loads) / wanted, some.last())";
-    let arithmetic = engine(&sums::program(arithmetic), false);
-    let fingerprints =
-        (0..).zip(generated.chain([merging, arithmetic.clone(), arithmetic])).flat_map(|(seed, engine)| {
-            let workload =
-                Arbitrary { auctions: 20, seed, ..Arbitrary::default() }.generate(engine.interface());
-            let engine = if seed % 2 == 0 { engine.with_shape(Shape::wide(50_000, 2)) } else { engine };
-            let joints = rehearse_with(&engine, &workload, Scattered::new, Scattered::unmask).unwrap().joints;
-            joints.into_iter().map(|joint| (joint.fingerprint, joint.transcript))
-        });
-    let fingerprint = Digest::of("programs", &fingerprints.collect::<Vec<_>>());
-    assert_eq!((Compiled::VERSION, &fingerprint.to_string()[..16]), (15, "1ebf5fb64bff2205"));
 }

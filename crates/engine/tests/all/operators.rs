@@ -81,6 +81,7 @@ impl Operators {
                 key,
                 seeds: seeds.clone(),
                 shard,
+                serial: Default::default(),
                 shape: Shape::SMALL,
                 network: bulkhead_joint::Network::LOCAL,
                 prefix: Bytes::new(),

@@ -4,26 +4,19 @@
 //! its three planes, which obeys the same linear rules as a real share, and every fresh share is random.
 
 use bulkhead_primitives::{AuctionId, Digest, Party};
-use bulkhead_sharing::{Carry, Gates, InTheClear, Joint, Layer, Outcome, Rows, Shares};
+use bulkhead_sharing::{Carry, Gates, InTheClear, Joint, Layer, Outcome, Shares};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
 pub struct Scattered {
     pub plain: InTheClear,
     /// The length of every call so far, and what each opening revealed.
     pub transcript: Vec<(usize, Vec<u64>)>,
-    /// Of every operand of every AND so far, in its place.
-    pub fingerprint: Digest,
     rng: StdRng,
 }
 
 impl Scattered {
     pub fn new(window: u64) -> Self {
-        Self {
-            plain: InTheClear::new(window),
-            transcript: Vec::new(),
-            fingerprint: Digest::ZERO,
-            rng: StdRng::seed_from_u64(window),
-        }
+        Self { plain: InTheClear::new(window), transcript: Vec::new(), rng: StdRng::seed_from_u64(window) }
     }
 
     pub fn unmask(&self, recipient: Party, auction: AuctionId, bytes: &mut [u8]) {
@@ -42,13 +35,12 @@ impl Scattered {
         shares
     }
 
-    fn scatter_tail(&mut self, rows: &mut Rows, bytes: usize) {
-        for byte in rows.bytes() - bytes..rows.bytes() {
+    fn scatter_bytes(&mut self, mut planes: [&mut [u8]; 3]) {
+        for byte in 0..planes[0].len() {
             let [first, second, ..] = self.rng.next_u32().to_le_bytes();
-            rows.planes
-                .iter_mut()
-                .zip([first ^ second, first, second])
-                .for_each(|(plane, noise)| plane[byte] ^= noise);
+            for (plane, noise) in planes.iter_mut().zip([first ^ second, first, second]) {
+                plane[byte] ^= noise;
+            }
         }
     }
 }
@@ -67,8 +59,6 @@ impl Joint for Scattered {
         for Gates { template, inputs } in layer.gates {
             let inputs: Vec<_> = inputs.iter().map(gather).collect();
             self.transcript.push((inputs[0].words(), Vec::new()));
-            let operands: Vec<_> = inputs.iter().map(|input| &input.planes[0]).collect();
-            self.fingerprint = Digest::of("layer", &(self.fingerprint, template, operands));
             plain.gates.push(Gates { template, inputs });
         }
         let mut outcome = self.plain.exchange(plain).await;
@@ -81,18 +71,18 @@ impl Joint for Scattered {
         outcome
     }
 
-    fn random(&mut self, words: usize) -> Shares {
-        let bits = self.plain.random(words);
+    fn random(&mut self, name: &Digest, words: usize) -> Shares {
+        let bits = self.plain.random(name, words);
         self.scatter(bits)
     }
 
-    fn output_pad(&mut self, recipient: Party, auction: AuctionId, bytes: usize, to: &mut Rows) {
-        self.plain.output_pad(recipient, auction, bytes, to);
-        self.scatter_tail(to, bytes);
+    fn add_output_pad(&mut self, recipient: Party, auction: AuctionId, mut to: [&mut [u8]; 3]) {
+        self.plain.add_output_pad(recipient, auction, to.each_mut().map(|plane| &mut **plane));
+        self.scatter_bytes(to);
     }
 
-    fn carry_pad(&mut self, which: Carry, number: u64, bytes: usize, to: &mut Rows) {
-        self.plain.carry_pad(which, number, bytes, to);
-        self.scatter_tail(to, bytes);
+    fn add_carry_pad(&mut self, which: Carry, number: u64, mut to: [&mut [u8]; 3]) {
+        self.plain.add_carry_pad(which, number, to.each_mut().map(|plane| &mut **plane));
+        self.scatter_bytes(to);
     }
 }

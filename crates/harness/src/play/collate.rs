@@ -47,13 +47,8 @@ pub(super) fn collate(
     let mut lines: BTreeMap<AuctionId, Line> = BTreeMap::new();
     let mut waits: BTreeMap<AuctionId, Duration> = BTreeMap::new();
     let mut named = BTreeSet::new();
-    let mut and_gates = 0;
     for Heard { close, results } in stages {
         let first = &results[0].published;
-        and_gates += first.shards.iter().map(|cleared| cleared.and_gates).sum::<u64>();
-        for cleared in &first.shards {
-            figures.exchanges = figures.exchanges.max(cleared.exchanges);
-        }
         let mut views: BTreeMap<AuctionId, Vec<(&Hearing, &Opened)>> = BTreeMap::new();
         for hearing in results {
             let head = &hearing.published.head.statement;
@@ -89,7 +84,7 @@ pub(super) fn collate(
         figures.close_to_result.note(*wait, 1);
     }
     let lines_elsewhere = lines.into_values().collect();
-    Ok(PlayedRound { round, auctions, saved, lines: own, lines_elsewhere, waits, named, and_gates, figures })
+    Ok(PlayedRound { round, auctions, saved, lines: own, lines_elsewhere, waits, named, figures })
 }
 
 fn verdict(engine: &Engine, views: &[(&Hearing, &Opened)]) -> Result<Verdict> {

@@ -21,6 +21,8 @@ use bulkhead_host::Host;
 use bulkhead_language::interface::Interface;
 use bulkhead_primitives::{AuctionId, DeploymentId, Party, SecretKey, Time, Window};
 use bulkhead_protocol::{
+    admin::Request,
+    circuits::Cost,
     genesis::Cluster,
     motion::{Program, Schedule},
     sheet::SheetId,
@@ -36,6 +38,9 @@ use std::{
 
 /// How many rounds may be under way at once by the clock. Only a cluster that has stalled falls this far back.
 const ROUNDS_IN_FLIGHT: usize = 8;
+
+/// How long to wait for operators to say how they are doing.
+const STATUS_PATIENCE: Duration = Duration::from_secs(5);
 
 pub struct Play {
     pub host: Host,
@@ -104,8 +109,6 @@ pub struct PlayedRound {
     /// For each line of either kind, the wait of its slowest recipient.
     pub waits: BTreeMap<AuctionId, Duration>,
     pub named: BTreeSet<Party>,
-    /// Of the whole round, other slices' auctions included.
-    pub and_gates: u64,
     pub figures: Figures,
 }
 
@@ -151,29 +154,50 @@ pub struct Outcome {
     pub agreed: Workload,
     pub lines: Vec<Line>,
     pub named: BTreeSet<Party>,
-    pub and_gates: u64,
     /// For each round.
     pub figures: Vec<Figures>,
 }
 
 pub async fn play_workload(setting: Play, workload: Arc<Workload>) -> Result<Outcome> {
     let mut agreed = workload.keeping(|_| false);
-    let (mut lines, mut named, mut and_gates, mut figures) = (Vec::new(), BTreeSet::new(), 0, Vec::new());
+    let mut lines = Vec::new();
+    let mut named = BTreeSet::new();
+    let mut figures = Vec::new();
     let keep = |round: PlayedRound| {
         agreed.rows.extend(round.saved);
         lines.extend(round.lines);
         named.extend(round.named);
-        and_gates += round.and_gates;
         figures.push(round.figures);
     };
     let played = play(setting, workload, keep).await?;
-    Ok(Outcome { played, agreed, lines, named, and_gates, figures })
+    Ok(Outcome { played, agreed, lines, named, figures })
 }
 
 impl Played {
     /// Ends the deployment, so that a cluster that goes on running does not clear its empty rounds for ever.
     pub async fn retire(&self) -> Result<()> {
         self.play.step("retiring the deployment", self.play.retire(self.deployment)).await
+    }
+
+    /// What all the rounds took to compute, by the operators' own word. For each shard it is that of the worker
+    /// that has computed most, since one that restarted or adopted a record has seen less.
+    pub async fn cost(&self) -> Cost {
+        let admin = &self.play.admin;
+        let statuses = admin.survey(&Request::Status, admin.committee().quorum(), STATUS_PATIENCE).await;
+        let mut shards = BTreeMap::<u16, Cost>::new();
+        for worker in statuses.values().flat_map(|status| &status.workers) {
+            for &(deployment, index, cost) in &worker.computing.costs {
+                let known = shards.entry(index).or_default();
+                if deployment == self.deployment && cost.and_gates >= known.and_gates {
+                    *known = cost;
+                }
+            }
+        }
+        let mut total = Cost::default();
+        for cost in shards.into_values() {
+            total.add(cost);
+        }
+        total
     }
 
     pub async fn record(&self) -> Result<crate::record::PublicRecord> {

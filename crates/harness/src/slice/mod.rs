@@ -12,6 +12,7 @@ use crate::{
 use anyhow::{Context, Result, anyhow, ensure};
 use bulkhead_language::ir::Program;
 use bulkhead_primitives::{AuctionId, Digest, Party};
+use bulkhead_protocol::circuits::Cost;
 use bulkhead_workload::{Line, Listing, Row, SlicedMarket, Tidewater, Workload, evaluate};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value as Json, json};
@@ -47,13 +48,13 @@ pub struct SliceReport {
     pub load: Load,
     pub index: u32,
     pub rounds: Vec<SliceRound>,
+    /// Of the whole load, since the operators say it of every shard.
+    pub cost: Cost,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct SliceRound {
     pub figures: Figures,
-    /// Of the whole load, since every slice sees every shard's certificate.
-    pub and_gates: u64,
     /// For each auction of the market, the wait of this slice's slowest recipient, or 0 if it has none.
     waits_us: Vec<u64>,
     /// For each slice's auctions, the sum of the outputs that this slice heard.
@@ -97,7 +98,6 @@ impl Slice {
             waits_us: (0..self.load.whole.auctions).map(wait_us).collect(),
             expected: self.expect(played.round, self.index, &unsaved),
             figures: played.figures,
-            and_gates: played.and_gates,
             heard,
             unsaved,
         }
@@ -201,8 +201,7 @@ impl SliceReport {
             judge.check(round, &parts)?;
             rounds.push(add_figures(&parts));
         }
-        let and_gates = reports[0].rounds.iter().map(|round| round.and_gates).sum();
-        Ok(Report { and_gates, ..Report::of(&rounds) })
+        Ok(Report::of(&rounds).with_cost(reports[0].cost))
     }
 }
 

@@ -56,9 +56,13 @@ fn play(
             lines_elsewhere,
             waits: BTreeMap::new(),
             named: BTreeSet::new(),
-            and_gates: 0,
         };
-        SliceReport { load: slice.load.clone(), index: slice.index, rounds: vec![slice.sum_up(played)] }
+        SliceReport {
+            cost: Default::default(),
+            load: slice.load.clone(),
+            index: slice.index,
+            rounds: vec![slice.sum_up(played)],
+        }
     };
     slices.iter().map(report).collect()
 }

@@ -166,6 +166,7 @@ impl Cluster {
                 key: self.0.keys[usize::from(operator)].clone(),
                 seeds: self.0.seeds[usize::from(operator)].clone(),
                 shard: SHARD,
+                serial: Default::default(),
                 shape: shape(),
                 network: *self.0.network.lock(),
                 prefix: Bytes::from_static(b"prefix"),
@@ -241,8 +242,9 @@ impl Cluster {
 /// ANDs random bits layer by layer, and checks each layer against its opened inputs.
 async fn circuit(mut stream: Stream) -> Vec<u64> {
     let mut results = Vec::new();
-    for words in LAYERS {
-        let (x, y) = (stream.random(words), stream.random(words));
+    for (layer, words) in LAYERS.into_iter().enumerate() {
+        let x = stream.random(&Digest::of("x", &layer), words);
+        let y = stream.random(&Digest::of("y", &layer), words);
         let product = stream.and(x.clone(), &y).await;
         let planes =
             std::array::from_fn(|plane| [&x, &y, &product].map(|part| &part.planes[plane][..]).concat());

@@ -87,7 +87,14 @@ fn what_a_peer_sends_ahead_is_buffered_only_so_far() {
         let (victim, kept) = (cluster.operator(2), Arc::new(()));
         let bulk = Bytes::from(vec![7; shape().block_bytes()]);
         for index in (0..50_000).rev().chain([u32::MAX]) {
-            let name = VectorName { shard: SHARD, epoch: 0, inputs: Digest::ZERO, stream: 0, index };
+            let name = VectorName {
+                shard: SHARD,
+                epoch: 0,
+                serial: Default::default(),
+                inputs: Digest::ZERO,
+                stream: 0,
+                index,
+            };
             let vector = Message::Vector { name, signature: Signature([0; 64]), shares: bulk.clone() };
             let block =
                 Message::Block { series: ANDS, index, part: Part::Products { products: bulk.clone() } };

@@ -5,7 +5,7 @@ use bulkhead_joint::{
     Network,
     wire::{Message, Part},
 };
-use bulkhead_primitives::Committee::Seven;
+use bulkhead_primitives::{Committee::Seven, Digest};
 use bulkhead_sharing::{GROUP_WORDS, Joint, Usage};
 use futures::future::join_all;
 use std::{collections::BTreeSet, time::Duration};
@@ -61,7 +61,7 @@ fn a_layer_of_many_vectors_takes_one_hop() {
             let open = |operator| {
                 let mut stream = cluster.streams(operator).unwrap().remove(0);
                 world.host().spawn_heavy(async move {
-                    let shares = stream.random(50 * shape().vector_groups() * GROUP_WORDS);
+                    let shares = stream.random(&Digest::ZERO, 50 * shape().vector_groups() * GROUP_WORDS);
                     stream.open(&shares).await
                 })
             };

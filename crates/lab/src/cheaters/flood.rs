@@ -43,13 +43,13 @@ impl Meddler for Flood {
                 };
                 standings.iter().flat_map(|it| requests(it.unpublished)).map(Message::Control).collect()
             }
-            &Message::Joint(shard, Joint::Block { series, index, part: Part::Products { .. } }) => {
+            &Message::Joint(address, Joint::Block { series, index, part: Part::Products { .. } }) => {
                 let want = |index, want| Joint::Block { series, index, part: Part::Want(want) };
                 let vectors = Joint::WantVectors { stream: series.stream, first: 0, count: u8::MAX };
                 let requests =
                     [want(index, Want::Answers { stuck: true }), want(u32::MAX, Want::Claim), vectors];
                 return requests
-                    .map(|request| Message::Joint(shard, request))
+                    .map(|request| Message::Joint(address, request))
                     .into_iter()
                     .chain([message])
                     .collect();
@@ -74,14 +74,8 @@ fn notes(insider: &Insider, shard: Shard, peer: OperatorId) -> Option<Vec<Note>>
 
 fn false_certificate(insider: &Insider, window: Window) -> Option<Control> {
     let (committee, zero) = (insider.ledger.as_ref()?.roster().committee(), Digest::ZERO);
-    let vote = insider.sign(Cleared {
-        shard: window.shard(0),
-        agreed_set: zero,
-        results: zero,
-        carry: zero,
-        and_gates: 0,
-        exchanges: 0,
-    })?;
+    let vote =
+        insider.sign(Cleared { shard: window.shard(0), agreed_set: zero, results: zero, carry: zero })?;
     let signatures =
         committee.operators().take(committee.quorum()).map(|signer| (signer, vote.signature)).collect();
     Some(Control::Cleared(Certificate { statement: vote.statement, signatures }))

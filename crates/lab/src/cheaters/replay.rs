@@ -3,11 +3,10 @@
 //! Every signature that it shows is real, and was made for something else. Among them is an honest prover's
 //! claim with one product changed: a single answer to that would give the triples away.
 
-use crate::intercept::{Insider, Line, Meddler, Message};
+use crate::intercept::{Insider, JointAddress, Line, Meddler, Message};
 use bulkhead_control::message::Message as Control;
 use bulkhead_intake::Message as Intake;
 use bulkhead_joint::wire::{Message as Joint, Part};
-use bulkhead_primitives::Shard;
 use bulkhead_protocol::bidder::Reply;
 use bulkhead_worker::wire::Note;
 use std::collections::BTreeMap;
@@ -42,10 +41,12 @@ impl Meddler for Replay {
     }
 
     fn outgoing(&mut self, insider: &mut Insider, _: &Line, message: Message) -> Vec<Message> {
-        if let Message::Joint(shard, Joint::Block { part: Part::Products { .. } | Part::Claim { .. }, .. }) =
-            message
+        if let Message::Joint(
+            address,
+            Joint::Block { part: Part::Products { .. } | Part::Claim { .. }, .. },
+        ) = message
         {
-            return self.altered_claim(insider, shard).into_iter().collect();
+            return self.altered_claim(insider, address).into_iter().collect();
         }
         let Some(kind) = kind(&message) else { return vec![message] };
         let mut old = self.first.entry(kind).or_insert_with(|| message.clone()).clone();
@@ -58,12 +59,12 @@ impl Meddler for Replay {
 }
 
 impl Replay {
-    fn altered_claim(&self, insider: &mut Insider, shard: Shard) -> Option<Message> {
+    fn altered_claim(&self, insider: &mut Insider, address: JointAddress) -> Option<Message> {
         let mut claim = self.claim.clone()?;
         let products = claim.bulk_mut()?;
         *products = [&[!products.first()?], &products[1..]].concat().into();
         insider.confess("relayed an altered claim");
-        Some(Message::Joint(shard, claim))
+        Some(Message::Joint(address, claim))
     }
 }
 
@@ -71,10 +72,11 @@ impl Replay {
 fn readdress(old: &mut Message, new: Message) {
     match (old, new) {
         (
-            Message::Joint(shard, Joint::Vector { name, .. }),
+            Message::Joint(address, Joint::Vector { name, .. }),
             Message::Joint(now, Joint::Vector { name: new, .. }),
         ) => {
-            (*shard, *name) = (now, new);
+            *address = now;
+            *name = new;
         }
         (Message::Note(Note::Intake(window, _)), Message::Note(Note::Intake(now, _))) => *window = now,
         (Message::Note(Note::Vote(vote)), Message::Note(Note::Vote(new))) => {

@@ -3,7 +3,7 @@
 //! In about half of all windows it falls silent partway through the computation, towards only some peers.
 //! Those that ran ahead on its shares must then wait for the laggards, who must still be able to catch up.
 
-use crate::intercept::{Insider, Line, Meddler, Message, Peer};
+use crate::intercept::{Insider, JointAddress, Line, Meddler, Message, Peer};
 use bulkhead_control::message::Message as Control;
 use bulkhead_primitives::{Shard, Window};
 use bulkhead_worker::wire::Note;
@@ -19,7 +19,8 @@ pub struct Silent {
 impl Meddler for Silent {
     fn outgoing(&mut self, insider: &mut Insider, line: &Line, message: Message) -> Vec<Message> {
         let window = match &message {
-            Message::Joint(Shard { window, .. }, _) | Message::Note(Note::Intake(window, _)) => *window,
+            Message::Joint(JointAddress { shard: Shard { window, .. }, .. }, _)
+            | Message::Note(Note::Intake(window, _)) => *window,
             Message::Note(Note::Vote(_) | Note::Piece(_)) | Message::Control(Control::Head(_)) => {
                 return vec![];
             }

@@ -51,7 +51,7 @@ impl Meddler for SoreLoser {
 
     fn outgoing(&mut self, insider: &mut Insider, _: &Line, message: Message) -> Vec<Message> {
         let (window, outcome) = match &message {
-            Message::Joint(shard, _) => (shard.window, None),
+            Message::Joint(address, _) => (address.shard.window, None),
             Message::Note(Note::Vote(vote)) => (vote.statement.shard.window, Some(vote.statement.results)),
             Message::Note(Note::Piece(piece)) => (piece.shard.window, None),
             Message::Control(Control::Head(head)) => (head.statement.window, Some(head.statement.shards)),

@@ -4,10 +4,12 @@ use bulkhead_control::message as control;
 use bulkhead_primitives::{Shard, codec};
 use bulkhead_protocol::{
     bidder::{Reply, Request},
+    circuits::CircuitsSerial,
     feed::{Feed, Report},
 };
 use bulkhead_worker::wire;
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
 #[derive(Clone)]
 pub enum Message {
@@ -19,12 +21,19 @@ pub enum Message {
     Report(Report),
     /// Between workers of different operators.
     Note(wire::Note),
-    Joint(Shard, bulkhead_joint::wire::Message),
+    Joint(JointAddress, bulkhead_joint::wire::Message),
     /// Between a worker and a bidder.
     Request(Request),
     Reply(Reply),
     /// A greeting, a frame of an administrator or a sibling, or something that does not decode.
     Other(Bytes),
+}
+
+/// Which computation a frame belongs to.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct JointAddress {
+    pub shard: Shard,
+    pub serial: CircuitsSerial,
 }
 
 /// What the frames that go one way on a link are.
@@ -70,8 +79,9 @@ impl Stream {
             Self::Feed => codec::decode(&frame).ok().map(|(sequence, feed)| Message::Feed(sequence, feed)),
             Self::Reports => codec::decode(&frame).ok().map(Message::Report),
             Self::Notes => codec::decode(&frame).ok().map(Message::Note),
-            Self::Joint(index) => wire::split_window(&frame).and_then(|(window, rest)| {
-                Some(Message::Joint(window.shard(index), bulkhead_joint::wire::Message::decode(rest).ok()?))
+            Self::Joint(index) => wire::JointHeader::split(&frame).and_then(|(header, rest)| {
+                let address = JointAddress { shard: header.window.shard(index), serial: header.serial };
+                Some(Message::Joint(address, bulkhead_joint::wire::Message::decode(rest).ok()?))
             }),
             Self::Requests => codec::decode(&frame).ok().map(Message::Request),
             Self::Replies => codec::decode(&frame).ok().map(Message::Reply),
@@ -89,7 +99,10 @@ impl Message {
             Self::Feed(sequence, feed) => codec::encode(&(sequence, feed)),
             Self::Report(report) => codec::encode(report),
             Self::Note(note) => codec::encode(note),
-            Self::Joint(shard, message) => message.encode(&codec::encode(&shard.window)),
+            Self::Joint(address, message) => {
+                let header = wire::JointHeader { window: address.shard.window, serial: address.serial };
+                message.encode(&codec::encode(&header))
+            }
             Self::Request(request) => codec::encode(request),
             Self::Reply(reply) => codec::encode(reply),
             Self::Other(frame) => frame.clone(),

@@ -8,7 +8,7 @@ mod message;
 
 pub(crate) use links::Door;
 pub use links::Line;
-pub use message::Message;
+pub use message::{JointAddress, Message};
 
 use message::Stream;
 

@@ -6,16 +6,21 @@ use super::{
 };
 use crate::intercept::{Identity, Interceptor};
 use bulkhead_client::Admin;
+use bulkhead_deployment::CIRCUITS_HASH;
 use bulkhead_harness::local::Node;
 use bulkhead_host::Host;
-use bulkhead_primitives::{OperatorId, SecretKey};
+use bulkhead_primitives::{Digest, OperatorId, SecretKey};
 use bulkhead_protocol::{
     admin::{Phase, Request, Status},
     genesis::{Cluster as Contacts, Contact},
 };
 use bulkhead_simulator::{Machine, World};
 use parking_lot::Mutex;
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 pub struct Cluster {
     pub world: World,
@@ -29,6 +34,8 @@ pub struct Cluster {
     keys: Vec<SecretKey>,
     admin_key: SecretKey,
     pub bidders: Mutex<Vec<Arc<Bidder>>>,
+    /// For each operator that has changed its release, the hash of the circuits with which its workers boot.
+    pub releases: Mutex<BTreeMap<OperatorId, Digest>>,
     /// How many of the scenario's exchanges have been proposed for deployment.
     pub proposed: Mutex<usize>,
     /// The machines of the bidders that have read every result.
@@ -84,6 +91,7 @@ impl Cluster {
             wiretap,
             closes,
             replacements: Arc::default(),
+            releases: Mutex::default(),
             keys,
             admin_key,
             bidders,
@@ -167,7 +175,16 @@ impl Cluster {
         if worker.is_some() {
             let (address, cold, grace) = (listen.clone(), policy.cold, policy.grace());
             let memory_bytes = policy.memory_bytes();
-            let config = bulkhead_worker::Config { control, listen, address, cold, grace, memory_bytes };
+            let circuits_hash = self.releases.lock().get(&operator).copied().unwrap_or(CIRCUITS_HASH);
+            let config = bulkhead_worker::Config {
+                control,
+                listen,
+                address,
+                cold,
+                grace,
+                memory_bytes,
+                circuits_hash,
+            };
             return Box::pin(async { match bulkhead_worker::run(host, config, key).await? {} });
         }
         let (admin, workers) =

@@ -38,7 +38,7 @@ const OTHER_EXAMPLES_FROM_SEED: u64 = 1_000;
 /// Two seeds in three then compile for a slow network, which brings wide gates, folded vectors and longer timers.
 /// The simulated links follow the weather, whatever is declared.
 const NETWORKS_FROM_SEED: u64 = 1_000_000;
-const SLOW_NETWORKS: [Network; 4] = [
+pub const SLOW_NETWORKS: [Network; 4] = [
     Network { round_trip_micros: 60_000, megabits_per_second: 1_000 },
     Network { round_trip_micros: 60_000, megabits_per_second: 10_000 },
     Network { round_trip_micros: 20_000, megabits_per_second: 100 },

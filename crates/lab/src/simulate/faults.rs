@@ -59,10 +59,12 @@ pub enum Fault {
     Replacement,
     /// A wall clock jumps by hours, forward or back, and is later set right.
     ClockJump,
+    /// The administrators move a deployment to the circuits for another network, so windows are computed twice.
+    Retuning,
 }
 
 impl Fault {
-    pub const ALL: [Self; 18] = [
+    pub const ALL: [Self; 19] = [
         Self::Crash,
         Self::PowerCut,
         Self::Death,
@@ -81,6 +83,7 @@ impl Fault {
         Self::RollingWipe,
         Self::Replacement,
         Self::ClockJump,
+        Self::Retuning,
     ];
 
     /// No simulation with a lower seed draws it.
@@ -90,6 +93,7 @@ impl Fault {
             Self::RollingWipe => 4_000,
             Self::Replacement => 500_000,
             Self::ClockJump => 3_000_000,
+            Self::Retuning => 3_500_000,
             _ => 0,
         }
     }
@@ -202,6 +206,7 @@ impl<'a> Saboteur<'a> {
             Fault::LongOutage => return None,
             Fault::RollingWipe => return self.wipe_in_turn(random).await,
             Fault::Replacement => return self.replace_in_turn(span, random).await,
+            Fault::Retuning => return self.cluster.retune(random).await,
             Fault::Drain => return self.drain(&victims, span).await,
             Fault::Pause => {
                 self.seize(&victims)?;

@@ -3,7 +3,7 @@
 //! A seed draws a `scenario`. Its `cluster` is founded, deploys each `exchange`, and clears at least three
 //! rounds for its `bidder`s while `faults` strike. Then the faults stop, though cheaters go on and the dead
 //! stay dead, and all must finish. What can be seen to go wrong at once is caught by the `wiretap`, the
-//! `history` and `closes`. The rest of the `promises` are checked after an `inspection` of the public record.
+//! `history` and `closes`, and the [`mask_ledger`] sees every mask. The rest of the `promises` are checked after an `inspection` of the public record.
 
 mod bidder;
 mod closes;
@@ -15,6 +15,7 @@ mod history;
 mod inspection;
 mod promises;
 mod replaced;
+mod retuning;
 mod rogue;
 mod scenario;
 mod staged;
@@ -27,11 +28,12 @@ pub use replaced::Replaced;
 pub use scenario::{Scenario, Size};
 pub use staged::{Staged, stage};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use bidder::Bidder;
 use bulkhead_client::Fate;
 use bulkhead_primitives::{OperatorId, Time};
-use bulkhead_simulator::Simulation;
+use bulkhead_sharing::mask_ledger;
+use bulkhead_simulator::{Simulation, World};
 use faults::Saboteur;
 use futures::future::join;
 use promises::Aftermath;
@@ -68,7 +70,8 @@ fn supervise(
     play: impl AsyncFnOnce(&Cluster) -> Result<()>,
 ) -> Result<Passed> {
     let description = scenario.to_string();
-    let outcome = Simulation::new(seed).run(|world| async move {
+    let simulate = || {
+        Simulation::new(seed).run(|world| async move {
         tracing::info!("{scenario}");
         let cluster = Cluster::found(world.clone(), scenario)?;
         tokio::select! {
@@ -76,9 +79,41 @@ fn supervise(
             broken = cluster.history.broken() => return Err(anyhow!("at {:.3?}: {broken}", world.elapsed())),
             outcome = play(&cluster) => outcome?,
         }
+        no_window_panicked(&world)?;
         Ok(Passed { fingerprint: world.fingerprint(), elapsed: world.elapsed(), paths: paths(&cluster) })
-    });
-    outcome.map_err(|error| anyhow!("{error:#}\n{description}"))
+    })
+    };
+    let (outcome, masks) = mask_ledger::record(simulate);
+    with_masks(outcome, &masks).map_err(|error| anyhow!("{error:#}\n{description}"))
+}
+
+/// A worker contains such a panic and adopts its peers' record, so no promise need be broken by it.
+fn no_window_panicked(world: &World) -> Result<()> {
+    for path in ["clearing-panicked", "forecast-panicked"] {
+        ensure!(!world.paths().contains_key(path), "a worker took the path {path}");
+    }
+    Ok(())
+}
+
+/// Fails if any mask has covered two values, even if all else went well.
+fn with_masks(outcome: Result<Passed>, masks: &mask_ledger::Findings) -> Result<Passed> {
+    for (purpose, uses) in masks {
+        if uses.conflicting > 0 {
+            let leak = format!("{} masks ({purpose:?}) covered two values", uses.conflicting);
+            return Err(match outcome {
+                Ok(_) => anyhow!(leak),
+                Err(error) => error.context(leak),
+            });
+        }
+    }
+    let mut passed = outcome?;
+    for (purpose, uses) in masks {
+        passed.paths.insert(format!("mask: {purpose:?}"), uses.first);
+        if uses.repeated > 0 {
+            passed.paths.insert(format!("mask: {purpose:?} again"), uses.repeated);
+        }
+    }
+    Ok(passed)
 }
 
 async fn play(cluster: &Cluster) -> Result<()> {
@@ -169,6 +204,9 @@ async fn stuck(cluster: &Cluster) -> anyhow::Error {
         }
         for worker in &status.workers {
             report += &format!(", serving {} of {}", worker.serving, worker.shards.len());
+            for stall in &worker.computing.stalls {
+                report += &format!(", cannot compute {}: {}", stall.shard, stall.reason);
+            }
         }
     }
     anyhow!(report)

@@ -4,7 +4,7 @@
 //! inputs, or two values under one mask, as when a node computes differently after a restart.
 
 use super::history::History;
-use crate::intercept::{Insider, Line, Meddler, Message, Peer};
+use crate::intercept::{Insider, JointAddress, Line, Meddler, Message, Peer};
 use anyhow::{Result, ensure};
 use bulkhead_control::message::Message as Control;
 use bulkhead_harness::local::Node;
@@ -35,9 +35,9 @@ struct Heard {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Subject {
     Inputs(Shard),
-    Shares { of: OperatorId, shard: Shard, stream: u8, index: u32 },
-    Proof { of: OperatorId, shard: Shard, series: bulkhead_joint::wire::Series, index: u32 },
-    Products { of: OperatorId, shard: Shard, series: bulkhead_joint::wire::Series, index: u32 },
+    Shares { of: OperatorId, address: JointAddress, stream: u8, index: u32 },
+    Proof { of: OperatorId, address: JointAddress, series: bulkhead_joint::wire::Series, index: u32 },
+    Products { of: OperatorId, address: JointAddress, series: bulkhead_joint::wire::Series, index: u32 },
     Results(Shard),
     Head(Window),
 }
@@ -86,7 +86,7 @@ impl Heard {
         match message {
             Message::Feed(..) => insider.ledger.iter().for_each(|ledger| self.follow(ledger)),
             Message::Report(Report::Serving(shards)) => drop(self.serving.insert(node, shards.clone())),
-            Message::Joint(shard, joint) => self.hear_joint(node.operator, *shard, joint)?,
+            Message::Joint(address, joint) => self.hear_joint(node.operator, *address, joint)?,
             Message::Note(Note::Vote(vote)) => {
                 self.once(Subject::Results(vote.statement.shard), vote.statement.leaf())?
             }
@@ -117,7 +117,8 @@ impl Heard {
         }
     }
 
-    fn hear_joint(&mut self, of: OperatorId, shard: Shard, message: &Joint) -> Result<()> {
+    fn hear_joint(&mut self, of: OperatorId, address: JointAddress, message: &Joint) -> Result<()> {
+        let shard = address.shard;
         match *message {
             Joint::Vector { name, ref shares, .. } => {
                 let is_fixed =
@@ -125,17 +126,17 @@ impl Heard {
                 ensure!(is_fixed, "sent shares of {shard} before the log had fixed its inputs");
                 self.once(Subject::Inputs(shard), name.inputs)?;
                 self.once(
-                    Subject::Shares { of, shard, stream: name.stream, index: name.index },
+                    Subject::Shares { of, address, stream: name.stream, index: name.index },
                     Digest::of_bytes(shares),
                 )
             }
             Joint::Block { series, index, part: Part::Products { ref products } } => {
-                self.once(Subject::Products { of, shard, series, index }, Digest::of_bytes(products))
+                self.once(Subject::Products { of, address, series, index }, Digest::of_bytes(products))
             }
             Joint::Block { series, index, part: Part::Claim { ref claim, ref products } } => {
-                self.once(Subject::Products { of, shard, series, index }, Digest::of_bytes(products))?;
+                self.once(Subject::Products { of, address, series, index }, Digest::of_bytes(products))?;
                 self.once(
-                    Subject::Proof { of, shard, series, index },
+                    Subject::Proof { of, address, series, index },
                     Digest::of("wiretap", &claim.statement),
                 )
             }

@@ -66,12 +66,12 @@ fn garble(insider: &mut Insider, message: &Message) -> Option<Message> {
         Message::Note(note) => Message::Note(garbled(note, random)?),
         Message::Request(request) => Message::Request(garbled(request, random)?),
         Message::Reply(reply) => Message::Reply(garbled(reply, random)?),
-        Message::Joint(shard, joint) => {
-            let (shard, mut copy) = garbled(&(*shard, joint.clone()), random)?;
+        Message::Joint(address, joint) => {
+            let (address, mut copy) = garbled(&(*address, joint.clone()), random)?;
             if let (Some(bulk), Some(original)) = (copy.bulk_mut(), joint.clone().bulk_mut()) {
                 *bulk = if random.random() { original.clone() } else { damaged(original, random) };
             }
-            Message::Joint(shard, copy)
+            Message::Joint(address, copy)
         }
         Message::Other(frame) => Message::Other(damaged(frame, random)),
         Message::Feed(sequence, feed) => Message::Feed(*sequence, garbled(feed, random)?),

@@ -9,7 +9,7 @@ use crate::recording::Recording;
 use bulkhead_harness::local::Node;
 use bulkhead_joint::wire::Message as Joint;
 use bulkhead_lab::{
-    intercept::{Insider, Line, Meddler, Message, Peer},
+    intercept::{Insider, JointAddress, Line, Meddler, Message, Peer},
     simulate::{Cluster, Member, Scenario},
 };
 use bulkhead_language::interface::Interface;
@@ -87,7 +87,7 @@ struct Loser(BTreeSet<(Shard, Peer)>);
 impl Meddler for Loser {
     fn incoming(&mut self, _: &mut Insider, line: &Line, message: Message) -> Vec<Message> {
         match &message {
-            Message::Joint(shard, Joint::Vector { name, .. })
+            Message::Joint(JointAddress { shard, .. }, Joint::Vector { name, .. })
                 if name.index == 1 && self.0.insert((*shard, line.peer.clone())) =>
             {
                 Vec::new()

@@ -8,7 +8,7 @@ use bulkhead_harness::local::Node;
 use bulkhead_lab::simulate::{Member, Scenario};
 use bulkhead_language::interface::Interface;
 use bulkhead_primitives::{OperatorId, Outcome, Party, Window};
-use bulkhead_sharing::{BlockName, Coalition};
+use bulkhead_sharing::{BlockName, CircuitsSerial, Coalition};
 use bulkhead_workload::{Listing, Row, Workload};
 use std::time::Duration;
 
@@ -141,7 +141,10 @@ fn stripped(recording: &Recording, coalition: &Coalition) -> [(&'static str, Vec
     for (template, mut opened) in recording.openings(WINDOW).gates {
         let gate_bytes = template.inputs() * GROUP_BYTES;
         for (index, opened) in (0..).zip(opened.chunks_mut(shape.gate_groups(template) * gate_bytes)) {
-            coalition.strip_inputs(BlockName::new(WINDOW.shard(0), 0, shape, 0, template, index), opened);
+            coalition.strip_inputs(
+                BlockName::new(WINDOW.shard(0), 0, CircuitsSerial(0), shape, 0, template, index),
+                opened,
+            );
         }
         // One mask on two inputs of a gate would leave each input looking random.
         for inputs in opened.chunks(gate_bytes) {

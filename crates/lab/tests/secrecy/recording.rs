@@ -3,14 +3,14 @@
 use bulkhead_compiler::Network;
 use bulkhead_joint::wire::{Message as Joint, Part, Series};
 use bulkhead_lab::{
-    intercept::{Insider, Line, Meddler, Message, Peer},
+    intercept::{Insider, JointAddress, Line, Meddler, Message, Peer},
     simulate::{Cluster, Exchange, Scenario, Staged, stage},
 };
-use bulkhead_primitives::{AuctionId, Committee, Epoch, OperatorId, Party, Time, Window, codec};
+use bulkhead_primitives::{AuctionId, Committee, Digest, Epoch, OperatorId, Party, Time, Window, codec};
 use bulkhead_protocol::feed::Feed;
 use bulkhead_sharing::{
-    BlockName, Carry, Coalition, GROUP_BITS, InTheClear, Layer, Outcome, Rows, Seeds, Shares, Template,
-    opening, triples::Corrections,
+    BlockName, Carry, Coalition, GROUP_BITS, InTheClear, Layer, Outcome, Seeds, Shares, Template, opening,
+    triples::Corrections,
 };
 use bytes::Bytes;
 use futures::executor::block_on;
@@ -118,7 +118,8 @@ impl Recording {
         let wanted = (block.shard, Series { stream: block.stream, template: block.template }, block.index);
         let mut sent = BTreeMap::new();
         for frame in self.frames.iter().filter(|frame| frame.is_outgoing) {
-            if let Message::Joint(shard, Joint::Block { series, index, part }) = &frame.message
+            if let Message::Joint(JointAddress { shard, .. }, Joint::Block { series, index, part }) =
+                &frame.message
                 && let Part::Products { products } | Part::Claim { products, .. } = part
                 && (*shard, *series, *index) == wanted
             {
@@ -142,7 +143,8 @@ impl Recording {
     fn opened(&self, window: Window) -> Vec<u8> {
         let mut vectors = BTreeMap::<u32, BTreeMap<OperatorId, &Bytes>>::new();
         for frame in self.frames.iter().filter(|frame| frame.is_outgoing) {
-            if let Message::Joint(shard, Joint::Vector { name, shares, .. }) = &frame.message
+            if let Message::Joint(JointAddress { shard, .. }, Joint::Vector { name, shares, .. }) =
+                &frame.message
                 && shard.window == window
             {
                 vectors.entry(name.index).or_default().insert(frame.operator, shares);
@@ -188,15 +190,15 @@ impl bulkhead_sharing::Joint for Rehearsal {
         self.joint.exchange(layer).await
     }
 
-    fn random(&mut self, words: usize) -> Shares {
-        self.joint.random(words)
+    fn random(&mut self, name: &Digest, words: usize) -> Shares {
+        self.joint.random(name, words)
     }
 
-    fn output_pad(&mut self, recipient: Party, auction: AuctionId, bytes: usize, to: &mut Rows) {
-        self.joint.output_pad(recipient, auction, bytes, to);
+    fn add_output_pad(&mut self, recipient: Party, auction: AuctionId, to: [&mut [u8]; 3]) {
+        self.joint.add_output_pad(recipient, auction, to);
     }
 
-    fn carry_pad(&mut self, which: Carry, number: u64, bytes: usize, to: &mut Rows) {
-        self.joint.carry_pad(which, number, bytes, to);
+    fn add_carry_pad(&mut self, which: Carry, number: u64, to: [&mut [u8]; 3]) {
+        self.joint.add_carry_pad(which, number, to);
     }
 }

@@ -8,7 +8,7 @@ use crate::{
     recording::{GROUP_BYTES, Recording, WIDE},
 };
 use bulkhead_primitives::OperatorId;
-use bulkhead_sharing::{BlockName, Coalition, GROUP_BITS, GROUP_WORDS, Template};
+use bulkhead_sharing::{BlockName, CircuitsSerial, Coalition, GROUP_BITS, GROUP_WORDS, Template};
 
 /// In standard deviations. Among 10⁸ pairs of uniform groups, one is this lopsided in about 1 run of 10⁵.
 /// A shared mask or a cycle of two products makes 5 bits in 8 alike, or more, which is 9.8.
@@ -26,7 +26,7 @@ fn view(recording: &Recording, coalition: &Coalition) -> Vec<(String, Group)> {
         opened.truncate(GATE_GROUPS * template.inputs() * GROUP_BYTES);
         let block_inputs_bytes = shape.gate_groups(template) * template.inputs() * GROUP_BYTES;
         for (index, opened) in (0..).zip(opened.chunks_mut(block_inputs_bytes)) {
-            let block = BlockName::new(WINDOW.shard(0), 0, shape, 0, template, index);
+            let block = BlockName::new(WINDOW.shard(0), 0, CircuitsSerial(0), shape, 0, template, index);
             let products = recording.products(block);
             let mut corrections = recording.corrections(block);
             if !coalition.0.is_empty() {

@@ -1,7 +1,8 @@
 //! One deployed program: its bidders, its auctions, and how far its windows have come.
 
-use super::{Admission, Rejection, require};
+use super::{Admission, Rejection, UNUSABLE_NETWORK, require};
 use crate::{
+    circuits::Circuits,
     close::{MoveClose, Moves},
     limits::Capacity,
     motion::{Program, Schedule},
@@ -31,6 +32,7 @@ pub struct Deployment {
     pub id: DeploymentId,
     pub program: Program,
     pub schedule: Schedule,
+    circuits: Circuits,
     moves: Moves,
     pub(super) capacity: Capacity,
     pub(super) admissions: Arc<BTreeMap<Party, Admission>>,
@@ -63,6 +65,7 @@ impl Deployment {
         Self {
             id,
             capacity: program.capacity,
+            circuits: program.first_circuits,
             program,
             schedule,
             moves: Moves::default(),
@@ -141,6 +144,11 @@ impl Deployment {
         self.epochs.range(..=round).next_back().map_or(0, |(_, epoch)| *epoch)
     }
 
+    /// Those under which every window is computed from now on, whenever it was agreed.
+    pub fn circuits(&self) -> Circuits {
+        self.circuits
+    }
+
     pub fn admission(&self, party: Party) -> Option<&Admission> {
         self.admissions.get(&party)
     }
@@ -207,6 +215,20 @@ impl Deployment {
 
     pub(super) fn list(&mut self, round: u64, parameters: &[Vec<u64>]) {
         Arc::make_mut(self.listings.entry(round).or_default()).extend_from_slice(parameters);
+    }
+
+    /// A serial must never stand for two sets of circuits, so it only ever rises.
+    pub(super) fn allows_circuits(&self, circuits: &Circuits) -> Result<(), Rejection> {
+        require(circuits.network.is_usable(), UNUSABLE_NETWORK)?;
+        require(circuits.serial > self.circuits.serial, "the deployment has moved to other circuits since")?;
+        if *circuits != self.circuits.next(circuits.hash, circuits.network) {
+            return Err(Rejection::OutOfTurn);
+        }
+        Ok(())
+    }
+
+    pub(super) fn move_circuits(&mut self, circuits: Circuits) {
+        self.circuits = circuits;
     }
 
     pub(super) fn retire(&mut self) {

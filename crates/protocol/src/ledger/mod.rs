@@ -32,6 +32,8 @@ use std::{
     sync::Arc,
 };
 
+const UNUSABLE_NETWORK: &str = "a network needs some bandwidth, and a round trip of a minute at most";
+
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Entry {
     Motion(Certificate<Motion>),
@@ -250,6 +252,7 @@ impl Ledger {
                     self.deployment_named(&program.name).is_none(),
                     "a deployment has that name already",
                 )?;
+                require(program.first_circuits.network.is_usable(), UNUSABLE_NETWORK)?;
                 require(program.shards > 0 && program.form.stages > 0, "one of the program's sizes is zero")
             }
             Change::Admit { deployment, bidders } => self.known(*deployment)?.allows_admitting(bidders),
@@ -261,6 +264,9 @@ impl Ledger {
             }
             Change::List { deployment, round, first, parameters } => {
                 self.known(*deployment)?.allows_listing(*round, *first, parameters)
+            }
+            Change::MoveCircuits { deployment, circuits } => {
+                self.known(*deployment)?.allows_circuits(circuits)
             }
             Change::Reschedule { deployment, .. } | Change::Retire { deployment } => {
                 self.known(*deployment).map(drop)
@@ -342,6 +348,9 @@ fn enact_change(deployments: &mut Vec<Deployment>, change: &Change, epoch: Epoch
             deployments[*deployment as usize].reschedule(*schedule)
         }
         Change::Retire { deployment } => deployments[*deployment as usize].retire(),
+        Change::MoveCircuits { deployment, circuits } => {
+            deployments[*deployment as usize].move_circuits(*circuits)
+        }
     }
 }
 

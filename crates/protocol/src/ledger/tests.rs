@@ -1,5 +1,6 @@
 use super::*;
 use crate::{
+    circuits::{Circuits, CircuitsSerial, Network},
     close::OutageReport,
     fixtures::*,
     motion::Schedule,
@@ -247,4 +248,25 @@ fn no_party_is_admitted_whose_slots_could_take_an_auction_beyond_the_budget() {
         fixtures::sheet(&ledger, header).inspect(&ledger).err()
     };
     assert_eq!([5, 6].map(refusal), [None, Some(Refusal::BeyondSlots(6))]);
+}
+
+#[test]
+fn the_serial_of_the_circuits_only_ever_rises_by_one() {
+    let mut ledger = ledger(1);
+    let first = ledger.deployments()[0].circuits();
+    let mut move_to = |circuits| {
+        let entry = motion(&ledger, Change::MoveCircuits { deployment: 0, circuits });
+        ledger.apply(&entry)
+    };
+    let second = first.next(Digest([1; 32]), first.network);
+    let back = second.next(first.hash, first.network);
+    assert_eq!(move_to(back), Err(Rejection::OutOfTurn));
+    assert_eq!(move_to(second), Ok(()));
+    for stale in [first, Circuits { hash: Digest([2; 32]), ..second }] {
+        assert!(matches!(move_to(stale), Err(Rejection::Invalid(_))));
+    }
+    let no_bandwidth = Network { megabits_per_second: 0, ..first.network };
+    assert!(matches!(move_to(Circuits { network: no_bandwidth, ..back }), Err(Rejection::Invalid(_))));
+    assert_eq!(move_to(back), Ok(()));
+    assert_eq!(ledger.deployments()[0].circuits(), Circuits { serial: CircuitsSerial(2), ..first });
 }

@@ -7,7 +7,9 @@ use crate::{
     Large, Shape,
     field::Small,
     kernel::{LANES, add_scaled, dot, multiply_each, vectorised},
+    label::Label,
     lines::{Slab, Trio},
+    mask_ledger::{self, Purpose},
     triples::Block,
 };
 use bulkhead_primitives::Digest;
@@ -19,6 +21,10 @@ impl Block {
         let mut factors = Vec::with_capacity(self.name.shape.block_groups());
         let products = self.products_and(|group| factors.push([group.a, group.b]));
         let claim = self.argue(&factors, Digest::of_bytes(&products));
+        if mask_ledger::is_recording() {
+            let masks = self.seeds.streams(&Label::ProofMasks { block: self.name, prover: claim.prover });
+            mask_ledger::note(Purpose::Proof, masks.id, 0, &[&claim.tag().0]);
+        }
         (products, claim)
     }
 

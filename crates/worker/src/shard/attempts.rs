@@ -1,71 +1,102 @@
 //! Keeps a window that cannot be computed from killing its worker over and over.
 //!
-//! A worker that runs out of memory, or meets a bug, dies without a word and is started again. So a worker that
-//! comes back to a window that is already agreed notes on its disk that it is trying once more. If it finds such a
-//! note it computes in as little memory as it can, and if it finds several it waits first, longer each time.
-//! Meanwhile it serves its other shards, and adopts the window's record if its peers can compute it.
+//! A panic is contained (`circuits`). But a worker that runs out of memory or of stack dies without a word, and is
+//! started again. So a worker that comes back to a window notes on its disk that it is trying once more.
+//!
+//! - Before the window is agreed, the engine runs only to forecast the pool. After a few notes, the worker does without.
+//! - Afterwards, if it finds a note it computes in as little memory as it can, and if it finds several it waits first,
+//!   longer each time. Meanwhile it serves its other shards, and adopts the window's record if its peers can compute it.
 //!
 //! A worker that does not restart writes nothing here, so a normal close waits for no disk.
 
 use super::window::Live;
 use bulkhead_host::{DiskError, Journal};
+use bulkhead_intake::Start;
 use bulkhead_primitives::codec;
-use bulkhead_protocol::ledger::Stand;
+use bulkhead_protocol::{circuits::CircuitsSerial, ledger::Stand};
+use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
-/// So many restarts in one clearing may be bad luck.
+/// So many restarts in one window may be bad luck.
 const ATTEMPTS_WITHOUT_PAUSE: u32 = 3;
 const FIRST_PAUSE: Duration = Duration::from_secs(10);
 const LONGEST_PAUSE: Duration = Duration::from_secs(600);
 
+/// Only equal attempts count against each other. So more memory, or new circuits, are tried at once.
+#[derive(PartialEq, Eq, Serialize, Deserialize)]
+struct Attempt {
+    is_agreed: bool,
+    serial: CircuitsSerial,
+    memory_bytes: u64,
+}
+
+/// How much an attempt may take on. It changes nothing that is sent.
+#[derive(Clone, Copy)]
+pub struct Effort {
+    /// What it should aim to stay within.
+    pub memory_bytes: u64,
+    /// Whether it forecasts the window's need, and fills the pool ahead of it.
+    pub prepares: bool,
+}
+
 #[derive(Default)]
 pub struct Attempts {
-    /// Each record is the memory that the worker had for one attempt.
     journal: Option<Journal>,
-    /// With the memory that it has now. So an operator that gives it more has it try again at once.
-    failed: u32,
+    /// Those of earlier processes, none of which saw the record stored.
+    failed: Vec<Attempt>,
+}
+
+impl Attempt {
+    fn now(live: &Live, serial: CircuitsSerial) -> Self {
+        Self { is_agreed: is_agreed(live), serial, memory_bytes: live.post.worker.config.memory_bytes }
+    }
+}
+
+fn is_agreed(live: &Live) -> bool {
+    live.post.worker.view().deployment(live.post.deployment).stand(live.window) != Stand::Open
 }
 
 impl Attempts {
-    pub async fn open(live: &Live) -> Result<Self, DiskError> {
-        let worker = &live.post.worker;
-        if worker.view().deployment(live.post.deployment).stand(live.window) == Stand::Open {
+    pub async fn open(live: &Live, start: Start) -> Result<Self, DiskError> {
+        if start == Start::Fresh && !is_agreed(live) {
             return Ok(Self::default());
         }
         let name = format!("attempts-{}", live.post.shard(live.window));
-        let (journal, records) = worker.host.open_journal(&name).await?;
-        let memory = codec::encode(&worker.config.memory_bytes);
-        let failed = records.iter().filter(|record| **record == memory).count() as u32;
+        let (journal, records) = live.post.worker.host.open_journal(&name).await?;
+        let failed = records.iter().filter_map(|record| codec::decode(record).ok()).collect();
         Ok(Self { journal: Some(journal), failed })
     }
 
-    /// Waits until it is time for the next attempt, and returns the memory that it should aim to stay within.
-    pub async fn begin(&mut self, live: &Live) -> Result<u64, DiskError> {
-        let worker = &live.post.worker;
-        if let Some(doublings) = self.failed.checked_sub(ATTEMPTS_WITHOUT_PAUSE) {
-            let pause = FIRST_PAUSE.saturating_mul(2u32.saturating_pow(doublings)).min(LONGEST_PAUSE);
-            tracing::error!(
-                path = "clearing-paused",
-                window = %live.window,
-                attempts = self.failed,
-                pause_s = pause.as_secs(),
-                memory_mib = worker.config.memory_bytes >> 20,
-                batch_mib = live.post.program.batch_bytes >> 20,
-                "this worker keeps stopping while it clears a window. If it is killed for its memory, give the \
-                 machine `memory_mib`: the window's bids were taken on that promise. To run on less afterwards, lower \
-                 `memory_mib`, and deploy the rule with an --auction-budget of a quarter of it at most"
-            );
-            worker.host.sleep(pause).await;
+    fn failures_of(&self, attempt: &Attempt) -> u32 {
+        self.failed.iter().filter(|failed| *failed == attempt).count() as u32
+    }
+
+    /// How long to wait before the next attempt, if at all.
+    pub fn pause(&self, live: &Live, serial: CircuitsSerial) -> Option<Duration> {
+        let attempt = Attempt::now(live, serial);
+        if !attempt.is_agreed {
+            return None;
         }
+        let doublings = self.failures_of(&attempt).checked_sub(ATTEMPTS_WITHOUT_PAUSE)?;
+        Some(FIRST_PAUSE.saturating_mul(2u32.saturating_pow(doublings)).min(LONGEST_PAUSE))
+    }
+
+    pub async fn begin(&mut self, live: &Live, serial: CircuitsSerial) -> Result<Effort, DiskError> {
+        let attempt = Attempt::now(live, serial);
         if let Some(journal) = &mut self.journal {
-            journal.append(codec::encode(&worker.config.memory_bytes));
+            journal.append(codec::encode(&attempt));
             journal.sync().await?;
         }
-        if self.failed == 0 {
-            return Ok(worker.config.memory_bytes);
+        let failures = self.failures_of(&attempt);
+        let mut effort = Effort { memory_bytes: attempt.memory_bytes, prepares: true };
+        if attempt.is_agreed && failures > 0 {
+            tracing::warn!(path = "clearing-frugally", window = %live.window, "clearing one batch at a time");
+            effort = Effort { memory_bytes: 0, prepares: false };
+        } else if failures >= ATTEMPTS_WITHOUT_PAUSE {
+            tracing::warn!(path = "preparing-nothing", window = %live.window, "this worker keeps stopping");
+            effort.prepares = false;
         }
-        tracing::warn!(path = "clearing-frugally", window = %live.window, "clearing one batch at a time");
-        Ok(0)
+        Ok(effort)
     }
 
     /// The window's record is stored.

@@ -4,6 +4,8 @@
 
 use super::{
     Post,
+    attempts::Effort,
+    circuits::CannotCompute,
     desk::Handover,
     envelopes::Envelopes,
     lasting, pool,
@@ -11,19 +13,20 @@ use super::{
     table::{Lot, SampleRequest, Table},
     window::Live,
 };
-use crate::{view::View, worker::Worker};
+use crate::{view::View, wire::JointHeader, worker::Worker};
 use bulkhead_engine::{Auction, Dormant, Engine};
-use bulkhead_host::{Mesh, Task};
+use bulkhead_host::{Host, Mesh, Task};
 use bulkhead_intake::AgreedSet;
 use bulkhead_joint::{Computation, Sink, Stream};
-use bulkhead_primitives::{Digest, OperatorId, Outcome, Party, Shard, Window, codec};
+use bulkhead_primitives::{Digest, OperatorId, Outcome, Party, Window, codec};
 use bulkhead_protocol::{
+    circuits::{Circuits, Cost},
     ledger::Stand,
     record::Carry,
     results::{AuctionResult, Cleared},
     seal::{agreed_set_digest, is_prepared},
 };
-use bulkhead_sharing::{Evidence, PadBook};
+use bulkhead_sharing::{Evidence, PadBook, Seeds};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use std::{collections::VecDeque, future::pending, sync::Arc, time::Duration};
@@ -39,6 +42,8 @@ pub struct Computed {
     pub results: Arc<Results>,
     pub cleared: Cleared,
     pub bidders: Task<Audience>,
+    pub bids: u64,
+    pub cost: Cost,
 }
 
 struct Outlet {
@@ -56,64 +61,97 @@ impl Sink for Outlet {
     }
 }
 
-/// Never returns if the shard cannot be computed here, so that its results are adopted if others can.
-///
-/// With less memory it prepares less and runs fewer batches at once. It sends the same bytes all the same.
-pub async fn clear(live: &Live, from_desk: mpsc::UnboundedReceiver<Handover>, memory_bytes: u64) -> Computed {
-    let (post, worker) = (&live.post, &live.post.worker);
-    let seeds = worker.view.find(|view| view.seeds_of(live.window)).await;
-    let pads = Arc::new(PadBook::new(seeds.clone(), post.deployment));
-    let computation = live.mailbox.computation.get_or_init(|| {
+/// One attempt at a window, under one serial.
+#[derive(Clone)]
+pub struct Clearing {
+    pub live: Live,
+    /// It contains panics, so all of the attempt's tasks are started on it.
+    host: Host,
+    circuits: Circuits,
+    pub engine: Engine,
+    /// With less memory it prepares less and runs fewer batches at once. It sends the same bytes all the same.
+    pub effort: Effort,
+}
+
+impl Clearing {
+    /// These must be our own release's circuits.
+    pub fn new(live: &Live, host: Host, circuits: Circuits, effort: Effort) -> Self {
+        let engine = bulkhead_deployment::tuned(&live.post.engine, &circuits);
+        Self { live: live.clone(), host, circuits, engine, effort }
+    }
+
+    /// Leaves its computation in the mailbox, where the peers' frames find it.
+    pub async fn run(self) -> Result<Computed, CannotCompute> {
+        let live = &self.live;
+        let post = &live.post;
+        let seeds = post.worker.view.find(|view| view.seeds_of(live.window)).await;
+        let pads = Arc::new(PadBook::new(seeds.clone(), post.deployment));
+        let computation = Arc::new(self.start_computation(seeds));
+        *live.mailbox.computation.lock() = Some(computation.clone());
+
+        let bids = Arc::new(Mutex::new(Vec::new()));
+        let room_bytes = self.effort.memory_bytes / 16;
+        let table = Table::new(&post.program.form.inputs, post.program.shards, pads.clone(), room_bytes);
+        let (samples, sample_requests) = mpsc::channel(1);
+        let filling = self.host.spawn_heavy(fill_table(self.clone(), table, sample_requests, bids.clone()));
+        let support = async {
+            futures::join!(
+                shun_the_named(&post.worker, &computation),
+                warm_links(live, &computation, self.network()),
+                self.prepare(&computation, pool::Arrivals { bids: &bids, samples })
+            );
+            pending().await
+        };
+        let main = async {
+            let (table, agreed) = filling.await;
+            evaluate(&self, &computation, table, agreed, pads).await
+        };
+        tokio::select! {
+            biased;
+            never = support => never,
+            computed = main => computed,
+        }
+    }
+
+    fn start_computation(&self, seeds: Arc<Seeds>) -> Computation {
+        let Live { post, window, .. } = &self.live;
+        let worker = &post.worker;
+        let serial = self.circuits.serial;
         let config = bulkhead_joint::Config {
-            host: worker.host.clone(),
+            host: self.host.clone(),
             roster: worker.roster.clone(),
             key: worker.key.clone(),
             seeds,
-            shard: post.shard(live.window),
+            shard: post.shard(*window),
+            serial,
             shape: post.program.shape,
-            network: declared_network(&post.engine),
-            prefix: codec::encode(&live.window),
+            network: self.network(),
+            prefix: codec::encode(&JointHeader { window: *window, serial }),
             spool: worker.spool(),
         };
         Computation::start(config, Outlet { mesh: post.joint.clone(), worker: worker.clone() })
-    });
-
-    let bids = Arc::new(Mutex::new(Vec::new()));
-    let table = Table::new(&post.program.form.inputs, post.program.shards, pads.clone(), memory_bytes / 16);
-    let (samples, sample_requests) = mpsc::channel(1);
-    let filling =
-        worker.host.spawn_heavy(fill_table(live.clone(), table, from_desk, sample_requests, bids.clone()));
-    let support = async {
-        futures::join!(
-            shun_the_named(worker, computation),
-            warm_links(live, computation),
-            pool::fill(live, computation, pool::Arrivals { bids: &bids, samples }, memory_bytes)
-        );
-        pending().await
-    };
-    let main = async {
-        let (table, agreed) = filling.await;
-        evaluate(live, computation, table, Arc::new(agreed), pads, memory_bytes).await
-    };
-    tokio::select! {
-        biased;
-        never = support => never,
-        computed = main => computed,
     }
-}
 
-fn declared_network(engine: &Engine) -> bulkhead_joint::Network {
-    let network = engine.program().options.network;
-    bulkhead_joint::Network {
-        round_trip: Duration::from_micros(network.round_trip_micros.into()),
-        bytes_a_second: u64::from(network.megabits_per_second) * 125_000,
+    fn network(&self) -> bulkhead_joint::Network {
+        let network = self.circuits.network;
+        bulkhead_joint::Network { round_trip: network.round_trip(), bytes_a_second: network.bytes_a_second() }
+    }
+
+    /// The forecast runs the engine on other bids than the agreed ones, so its failure is not the window's.
+    async fn prepare(&self, computation: &Computation, arrivals: pool::Arrivals<'_>) {
+        if !self.effort.prepares {
+            return;
+        }
+        if let Err(panic) = self.host.contain(|host| pool::fill(self, host, computation, arrivals)).await {
+            tracing::error!(path = "forecast-panicked", window = %self.live.window, %panic, "preparing no more");
+        }
     }
 }
 
 /// Warms the links before the close, and again before each close that it is moved to.
-async fn warm_links(live: &Live, computation: &Computation) {
+async fn warm_links(live: &Live, computation: &Computation, network: bulkhead_joint::Network) {
     let worker = &live.post.worker;
-    let warm_up_time = declared_network(&live.post.engine).warm_up_time();
+    let warm_up_time = network.warm_up_time();
     let close_in = |view: &View| view.deployment(live.post.deployment).close_of(live.post.shard(live.window));
     loop {
         let close = close_in(&worker.view());
@@ -139,35 +177,44 @@ async fn shun_the_named(worker: &Worker, computation: &Computation) {
 }
 
 async fn fill_table(
-    live: Live,
+    Clearing { live, engine, .. }: Clearing,
     mut table: Table,
-    mut from_desk: mpsc::UnboundedReceiver<Handover>,
     mut sample_requests: mpsc::Receiver<SampleRequest>,
     bids: Arc<Mutex<Vec<usize>>>,
-) -> (Table, AgreedSet) {
-    let (worker, mut closed) = (&live.post.worker, false);
+) -> (Table, Arc<AgreedSet>) {
+    let worker = &live.post.worker;
+    let handover = &live.mailbox.handover;
+    let mut closed = false;
+    let mut taken = 0;
     loop {
+        let has_news = move |handover: &Handover| handover.sheets.len() > taken || handover.agreed.is_some();
         // Sorting now saves time after the agreement, but gives way the moment there is news.
         let close = worker.view().deployment(live.post.deployment).close_of(live.post.shard(live.window));
         let is_nearly_over = closed || worker.host.wall_clock() + FINAL_STRETCH >= close;
         let mut untidy = (is_nearly_over || table.is_messy()).then_some(0);
-        while let Some(from) = untidy.filter(|_| from_desk.is_empty()) {
+        while let Some(from) = untidy
+            && !handover.read(has_news)
+        {
             untidy = table.tidy(from);
         }
         tokio::select! {
             biased;
-            Some(handover) = from_desk.recv() => match handover {
-                Handover::Sheets(sheets) => {
-                    sheets.into_iter().for_each(|sheet| table.add(sheet));
-                    *bids.lock() = table.bids().to_vec();
+            () = handover.until(has_news) => {
+                let (sheets, agreed) = handover.read(|all| (all.sheets[taken..].to_vec(), all.agreed.clone()));
+                taken += sheets.len();
+                for sheet in sheets {
+                    table.add(sheet);
                 }
-                Handover::Agreed(agreed) => return (table, agreed),
-            },
+                *bids.lock() = table.bids().to_vec();
+                if let Some(agreed) = agreed {
+                    return (table, agreed);
+                }
+            }
             Some(SampleRequest { offset, answer }) = sample_requests.recv() => {
                 let post = &live.post;
                 let auctions = auctions_of(post, &worker.view(), live.window);
                 let streams = post.program.shape.streams().into();
-                let bytes_a_bid = |bids| post.engine.bytes_a_bid(bids);
+                let bytes_a_bid = |bids| engine.bytes_a_bid(bids);
                 answer.send(table.sample(auctions, streams, offset, post.program.batch_bytes, bytes_a_bid)).ok();
             }
             () = live.mailbox.progress.until(|progress| progress.closed && !closed) => closed = true,
@@ -176,105 +223,71 @@ async fn fill_table(
 }
 
 async fn evaluate(
-    live: &Live,
+    Clearing { live, host, engine, effort, .. }: &Clearing,
     computation: &Computation,
     table: Table,
     agreed: Arc<AgreedSet>,
     pads: Arc<PadBook>,
-    memory_bytes: u64,
-) -> Computed {
-    let (post, worker, shard) = (&live.post, &live.post.worker, agreed.shard);
-    let Some(mut auctions) = listed(post, live.window) else { return pending().await };
-    let (carry_pads, mut dormant) = match lasting::inherit(post, live.window, &mut auctions).await {
-        Ok(inherited) => inherited.unzip(),
-        Err(error) => {
-            tracing::error!(%shard, %error, "cannot clear a shard");
-            return pending().await;
-        }
-    };
+) -> Result<Computed, CannotCompute> {
+    let post = &live.post;
+    let shard = agreed.shard;
+    let mut auctions = listed(post, live.window).ok_or(CannotCompute::ListingForgotten)?;
+    let (carry_pads, mut dormant) = lasting::inherit(post, live.window, &mut auctions).await?.unzip();
     let envelopes = Envelopes::new(post, &agreed).await;
     let agreed_set = agreed_set_digest(&agreed.seals);
     let inputs = Digest::of("inputs", &(post.program.hash, agreed_set));
-    let Some(streams) = computation.evaluate(inputs, pads, carry_pads) else { return pending().await };
+    let streams = computation.evaluate(inputs, pads, carry_pads).ok_or(CannotCompute::MasksUsed)?;
 
     let places = agreed.sheets.iter().map(|(place, _)| *place);
     let batch_bytes = post.program.batch_bytes;
-    let lots = table.deal(auctions, places, streams.len(), batch_bytes, |bids| post.engine.bytes_a_bid(bids));
-    if lacks_memory(post, shard, &lots) {
-        return pending().await;
-    }
+    let lots = table.deal(auctions, places, streams.len(), batch_bytes, |bids| engine.bytes_a_bid(bids));
+    check_memory(post, engine, &lots)?;
     // Every vector signs `inputs`, which covers the seals and so this choice too.
     let is_prepared = is_prepared(&agreed.seals);
-    let engine = if is_prepared { post.engine.clone() } else { post.engine.unprepared() };
+    let engine = if is_prepared { engine.clone() } else { engine.unprepared() };
     if engine.has_wide_gates() {
         tracing::info!(path = if is_prepared { "wide-prepared" } else { "wide-unprepared" }, %shard, "chose the circuits");
     }
     let last = streams.len() - 1;
     let start = |(place, (stream, lots))| {
         let dormant = dormant.take_if(|_| place == last).unwrap_or_default();
-        worker.host.spawn_heavy(run_stream(
-            engine.clone(),
-            live.window,
-            stream,
-            lots,
-            dormant,
-            envelopes.clone(),
-        ))
+        host.spawn_heavy(run_stream(engine.clone(), live.window, stream, lots, dormant, envelopes.clone()))
     };
     // Streams start in order everywhere. So operators that run fewer at once still meet in the first that is left.
-    let at_once = (memory_bytes / 4 / batch_bytes.max(BATCH_BYTES_MIN)).max(1) as usize;
+    let at_once = (effort.memory_bytes / 4 / batch_bytes.max(BATCH_BYTES_MIN)).max(1) as usize;
     let mut unstarted = streams.into_iter().zip(lots).enumerate().map(start);
     let mut tasks: VecDeque<_> = unstarted.by_ref().take(at_once).collect();
     let (set, shards) = (agreed.clone(), post.program.shards);
-    let bidders = worker
-        .host
-        .compute(move || Audience::of_bidders(set.sheets.iter().map(|(_, sheet)| &**sheet), shards));
+    let bidders =
+        host.compute(move || Audience::of_bidders(set.sheets.iter().map(|(_, sheet)| &**sheet), shards));
     let mut whole = Part::default();
     while let Some(task) = tasks.pop_front() {
-        match task.await {
-            Ok(part) => whole.append(part),
-            Err(error) => {
-                tracing::error!(%shard, %error, "cannot clear a shard");
-                return pending().await;
-            }
-        }
+        whole.append(task.await?);
         tasks.extend(unstarted.next());
     }
 
-    let Part { results, leaves, carry, bids, and_gates, exchanges } = whole;
+    let Part { mut results, mut leaves, carry, bids, cost } = whole;
+    Envelopes::drop_repeats(&mut results, &mut leaves);
     let results = Arc::new(Results::with_leaves(results, leaves, Carry(carry)));
-    let cleared = Cleared {
-        shard,
-        agreed_set,
-        results: results.root(),
-        carry: results.carry.digest(),
-        and_gates,
-        exchanges,
-    };
-    tracing::debug!(%shard, bids, and_gates, exchanges, "computed");
-    let mut counters = worker.counters.lock();
-    counters.shards_computed += 1;
-    counters.bids_cleared += bids;
-    counters.and_gates += and_gates;
-    Computed { agreed, results, cleared, bidders }
+    let cleared = Cleared { shard, agreed_set, results: results.root(), carry: results.carry.digest() };
+    tracing::debug!(%shard, bids, and_gates = cost.and_gates, exchanges = cost.exchanges, "computed");
+    Ok(Computed { agreed, results, cleared, bidders, bids, cost })
 }
 
-/// Whether one auction alone may need more than the worker has. Trying it would put the other shards at risk.
-fn lacks_memory(post: &Post, shard: Shard, lots: &[Vec<Lot>]) -> bool {
+/// Fails if one auction alone may need more than the worker has. Trying it would put the other shards at risk.
+fn check_memory(post: &Post, engine: &Engine, lots: &[Vec<Lot>]) -> Result<(), CannotCompute> {
     // The bound can be loose, so it is held against the worker only if it was held against the bidders.
-    let Some(most_bids) = post.program.max_auction_bids else { return false };
+    let Some(most_bids) = post.program.max_auction_bids else { return Ok(()) };
     let bids = lots.iter().flatten().map(|lot| lot.most_lines).max().unwrap_or(0).min(most_bids);
     let memory_bytes = post.worker.config.memory_bytes;
-    if bids.saturating_mul(2).saturating_mul(post.engine.bytes_a_bid(bids)) < memory_bytes {
-        return false;
+    if bids.saturating_mul(2).saturating_mul(engine.bytes_a_bid(bids)) < memory_bytes {
+        return Ok(());
     }
-    let needed_bytes = post.engine.footprint(bids).memory_bytes;
+    let needed_bytes = engine.footprint(bids).memory_bytes;
     if needed_bytes <= memory_bytes {
-        return false;
+        return Ok(());
     }
-    let needed_mib = needed_bytes.div_ceil(1 << 20);
-    tracing::error!(path = "lacks-memory", %shard, needed_mib, "a window waits until `memory_mib` is raised");
-    true
+    Err(CannotCompute::LacksMemory { needed_mib: needed_bytes.div_ceil(1 << 20) })
 }
 
 /// The shard's auctions; `None` if we are so late that the ledger has forgotten them.
@@ -301,8 +314,7 @@ struct Part {
     leaves: Vec<Digest>,
     carry: Vec<Bytes>,
     bids: u64,
-    and_gates: u64,
-    exchanges: u64,
+    cost: Cost,
 }
 
 impl Part {
@@ -311,8 +323,7 @@ impl Part {
         self.leaves.extend(next.leaves);
         self.carry.extend(next.carry);
         self.bids += next.bids;
-        self.and_gates += next.and_gates;
-        self.exchanges = self.exchanges.max(next.exchanges);
+        self.cost.add(next.cost);
     }
 }
 
@@ -351,8 +362,7 @@ async fn run_stream(
     }
     part.carry.extend(engine.pass_on(&dormant, &mut stream).await?.into_iter().map(Bytes::from));
     envelopes.enclose(&mut part.results, &mut part.leaves, &mut stream).await;
-    part.and_gates = stream.and_gates();
-    part.exchanges = stream.exchanges();
+    part.cost = Cost { and_gates: stream.and_gates(), exchanges: stream.exchanges() };
     Ok(part)
 }
 

@@ -45,11 +45,12 @@ pub enum Mail {
     Finish,
 }
 
-/// What the desk passes on for clearing.
-pub enum Handover {
-    /// The next sheets that we hold, whether or not they will count.
-    Sheets(Vec<CheckedSheet>),
-    Agreed(AgreedSet),
+/// What the desk has passed on for clearing. It stays, since a window may have to be cleared again.
+#[derive(Default)]
+pub struct Handover {
+    /// All that we hold, in order, whether or not they will count.
+    pub sheets: Vec<CheckedSheet>,
+    pub agreed: Option<Arc<AgreedSet>>,
 }
 
 enum Pen {
@@ -65,7 +66,6 @@ struct Clerk {
     checks: Checks,
     /// Everyone who may be owed a reply.
     accounts: BTreeMap<Party, Arc<Account>>,
-    to_table: mpsc::UnboundedSender<Handover>,
     handed_over: usize,
     closed: bool,
     finished: bool,
@@ -77,10 +77,9 @@ pub async fn run(
     start: Start,
     (journal, records): (Journal, Vec<Bytes>),
     mut mail: mpsc::Receiver<Mail>,
-    to_table: mpsc::UnboundedSender<Handover>,
 ) -> Result<(), Error> {
     let worker = live.post.worker.clone();
-    let mut clerk = Clerk::open(live, seat, start, records, to_table).await?;
+    let mut clerk = Clerk::open(live, seat, start, records).await?;
     let mut pen = Pen::Idle(journal);
     let mut tick_period = clerk.intake.pace().tick();
     let mut tick = worker.host.sleep(tick_period);
@@ -134,13 +133,7 @@ pub async fn run(
 }
 
 impl Clerk {
-    async fn open(
-        live: Live,
-        seat: Seat,
-        start: Start,
-        records: Vec<Bytes>,
-        to_table: mpsc::UnboundedSender<Handover>,
-    ) -> Result<Self, DiskError> {
+    async fn open(live: Live, seat: Seat, start: Start, records: Vec<Bytes>) -> Result<Self, DiskError> {
         let (host, view) = (live.post.worker.host.clone(), live.post.worker.view());
         let (journal, known) = (super::archive::intake_journal(seat.shard), view.clone());
         let intake = host.compute(move || Intake::open(seat, start, &records, &known.ledger)).await;
@@ -153,7 +146,6 @@ impl Clerk {
             random: host.rng(),
             checks: Checks::new(host),
             accounts: BTreeMap::new(),
-            to_table,
             handed_over: 0,
             closed: false,
             finished: false,
@@ -251,7 +243,7 @@ impl Clerk {
                 Effect::Agreed(agreed) => {
                     tracing::debug!(shard = %agreed.shard, sheets = agreed.sheets.len(), "agreed");
                     self.hand_over_sheets();
-                    self.to_table.send(Handover::Agreed(agreed)).ok();
+                    self.live.mailbox.handover.update(|handover| handover.agreed = Some(Arc::new(agreed)));
                 }
             }
         }
@@ -261,7 +253,7 @@ impl Clerk {
         let new = &self.intake.sheets()[self.handed_over..];
         if !new.is_empty() {
             self.handed_over += new.len();
-            self.to_table.send(Handover::Sheets(new.to_vec())).ok();
+            self.live.mailbox.handover.update(|handover| handover.sheets.extend_from_slice(new));
         }
     }
 

@@ -73,6 +73,19 @@ impl Envelopes {
         }
     }
 
+    /// Leaves each recipient only the first of its envelopes in the whole shard. Which stream had which auction
+    /// follows from the circuits, and so must not show in the results.
+    pub fn drop_repeats(results: &mut [AuctionResult], leaves: &mut [Digest]) {
+        let mut served = BTreeSet::new();
+        for (result, leaf) in results.iter_mut().zip(leaves) {
+            let enclosed = result.envelopes.len();
+            result.envelopes.retain(|(party, _)| served.insert(*party));
+            if result.envelopes.len() < enclosed {
+                *leaf = result.digest();
+            }
+        }
+    }
+
     fn identity(&self, party: Party) -> Option<&PublicKey> {
         let admission = self.view.deployment(self.window.deployment).admission(party)?;
         // Operators are at different points in the log, and must all open the same. They all know of exactly those

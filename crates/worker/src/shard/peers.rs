@@ -6,7 +6,7 @@
 use super::{Post, desk::Mail, librarian::Query};
 use crate::{
     gateway::Allowance,
-    wire::{COUNTERPART_LIMITS, Note, split_window},
+    wire::{COUNTERPART_LIMITS, JointHeader, Note},
 };
 use bulkhead_host::{Event, Inbox};
 use bulkhead_primitives::codec;
@@ -82,15 +82,17 @@ pub async fn sort_frames(post: Arc<Post>, mut inbox: Inbox) {
     loop {
         match inbox.recv().await {
             (from, Event::Frame(frame)) => {
-                if let Some((window, frame)) = split_window(&frame)
-                    && let Some(mailbox) = post.mailbox(window)
-                    && let Some(computation) = mailbox.computation.get()
+                // A frame of other circuits would take the place of the one that its sender will send under ours.
+                if let Some((header, frame)) = JointHeader::split(&frame)
+                    && let Some(mailbox) = post.mailbox(header.window)
+                    && let Some(computation) = mailbox.computation()
+                    && computation.serial() == header.serial
                 {
                     computation.deliver(from, frame);
                 }
             }
             (to, Event::Connected) => {
-                for computation in post.mailboxes().iter().filter_map(|mailbox| mailbox.computation.get()) {
+                for computation in post.mailboxes().iter().filter_map(|mailbox| mailbox.computation()) {
                     computation.reconnected(to);
                 }
             }

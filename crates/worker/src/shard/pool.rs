@@ -7,6 +7,7 @@
 //! else here can affect what is computed.
 
 use super::{
+    clearing::Clearing,
     desk::Mail,
     table::SampleRequest,
     window::{LULL, Live},
@@ -37,6 +38,8 @@ pub struct Arrivals<'a> {
 /// What the window is expected to use.
 struct Forecast<'a> {
     live: &'a Live,
+    host: &'a Host,
+    has_wide_gates: bool,
     arrivals: Arrivals<'a>,
     /// The latest estimate, how many bids it was for, and when it was made.
     usage: Usage,
@@ -46,12 +49,18 @@ struct Forecast<'a> {
 }
 
 /// Prepared products and the reserve take a quarter of `memory_bytes` at most.
-pub async fn fill(live: &Live, computation: &Computation, arrivals: Arrivals<'_>, memory_bytes: u64) {
+///
+/// The engine runs on `host`. If that contains its panics, the window can go on without a pool.
+pub async fn fill(clearing: &Clearing, host: Host, computation: &Computation, arrivals: Arrivals<'_>) {
+    let Clearing { live, engine, .. } = clearing;
+    let memory_bytes = clearing.effort.memory_bytes;
     let (post, worker) = (&live.post, &live.post.worker);
     let most_products = memory_bytes / 8 * PRODUCTS_A_BYTE;
     let want = |usage: &Usage| computation.want(&usage.with_products(usage.products().min(most_products)));
     let mut forecast = Forecast {
         live,
+        host: &host,
+        has_wide_gates: engine.has_wide_gates(),
         arrivals,
         usage: Usage::default(),
         bids: 0,
@@ -71,7 +80,7 @@ pub async fn fill(live: &Live, computation: &Computation, arrivals: Arrivals<'_>
         let mut reserve = Reserve::default();
         loop {
             if forecast.is_stale() {
-                forecast.renew(&post.engine).await;
+                forecast.renew(engine).await;
                 // Batches differ in which gates they take, so what any sample took stays wanted.
                 wanted.cover(&forecast.usage.scaled(5, 4));
             }
@@ -99,7 +108,7 @@ pub async fn fill(live: &Live, computation: &Computation, arrivals: Arrivals<'_>
     // The log now takes a while to agree, and the processors have nothing else to do.
     if prepared_percent < PREPARED_FROM_PERCENT {
         want(&Usage::default());
-        forecast.renew(&post.engine.unprepared()).await;
+        forecast.renew(&engine.unprepared()).await;
     }
     want(&forecast.for_all_bids());
 }
@@ -110,9 +119,8 @@ impl Forecast<'_> {
     }
 
     fn is_stale(&self) -> bool {
-        let post = &self.live.post;
-        if post.engine.has_wide_gates() {
-            let is_time = post.worker.host.now() >= self.made_at + REHEARSAL_GAP;
+        if self.has_wide_gates {
+            let is_time = self.host.now() >= self.made_at + REHEARSAL_GAP;
             return is_time && self.bids_so_far() > self.bids + self.bids / 16;
         }
         self.bids_so_far() > self.bids + self.bids / 8
@@ -138,7 +146,7 @@ impl Forecast<'_> {
                 let engine = engine.clone();
                 let stage = self.live.window.stage;
                 let auctions = post.listing(&post.worker.view(), self.live.window.round).len();
-                post.worker.host.compute(move || engine.estimate(stage, auctions, &bids).usage).await
+                self.host.compute(move || engine.estimate(stage, auctions, &bids).usage).await
             }
         };
         self.bids = total;
@@ -158,7 +166,7 @@ impl Forecast<'_> {
             let usage = engine.usage_of(sample.lot.into_batch(window))?;
             Some(usage.scaled(sample.all_bids, sample.bids))
         };
-        self.live.post.worker.host.compute(rehearse).await
+        self.host.compute(rehearse).await
     }
 }
 

@@ -383,18 +383,6 @@ mod tests {
         assert_eq!(plan(&quadratic, 1, BATCH_WEIGHT), [[4; 16]]);
     }
 
-    /// The program's hash covers the engine's order of gates, and not this. An operator that restarted on a release
-    /// with another plan would put the masks that it had used on other gates.
-    #[test]
-    fn the_plan_changes_only_with_the_version_of_compiled_programs() {
-        let weights: Vec<_> = (0..3000).map(|auction| AUCTION_WEIGHT + auction * auction % 1001).collect();
-        assert_eq!(
-            plan(&weights, 3, BATCH_WEIGHT),
-            [[501, 498], [503, 498], [503, 497]],
-            "raise `Compiled::VERSION` before changing this"
-        );
-    }
-
     #[test]
     fn batches_depend_on_the_agreed_set_alone() {
         let (ledger, window) = (ledger(1), Window::first(0));

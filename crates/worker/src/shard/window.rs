@@ -1,7 +1,7 @@
 //! One shard of one window, from its opening to the archive.
 //!
-//! The `desk` takes sheets until the close and ends with the agreed set, and `clearing` turns that into results. They
-//! go to the bidders as soon as our own control node has signed the window's head. Five such signatures publish the
+//! The `desk` takes sheets until the close and ends with the agreed set, and `clearing` turns that into results,
+//! under the `circuits` that the ledger names. They go to the bidders as soon as our own control node has signed the window's head. Five such signatures publish the
 //! window. A worker that has not got the results by then takes the record from a peer instead (`adoption`). Either way
 //! it stays at its desk, where a laggard can still fetch sheets, until the record is on its own disk.
 //!
@@ -12,8 +12,9 @@ use super::{
     Post, adoption,
     archive::{Announcement, intake_journal},
     attempts::Attempts,
-    clearing::{self, Computed},
-    desk::{self, Mail},
+    circuits::{self, CannotCompute},
+    clearing::Computed,
+    desk::{self, Handover, Mail},
     results::Edition,
 };
 use crate::{Error, latest::Latest, view::View, wire::Note};
@@ -28,13 +29,9 @@ use bulkhead_protocol::{
     record::Record,
     results::{Attestation, Cleared, Publication},
 };
-use std::{
-    convert::Infallible,
-    future::pending,
-    sync::{Arc, OnceLock},
-    time::Duration,
-};
-use tokio::sync::mpsc;
+use parking_lot::Mutex;
+use std::{convert::Infallible, future::pending, sync::Arc, time::Duration};
+use tokio::sync::{mpsc, oneshot};
 
 const MAIL_MAX: usize = 1024;
 const RETRY: Duration = Duration::from_millis(250);
@@ -46,12 +43,21 @@ pub const LULL: Duration = Duration::from_millis(300);
 /// Where a live window's messages go.
 pub struct Mailbox {
     pub desk: mpsc::Sender<Mail>,
-    /// Set once we have the window's seeds.
-    pub computation: OnceLock<Computation>,
+    pub handover: Latest<Handover>,
+    /// Under the latest circuits, once we have the window's seeds.
+    pub computation: Mutex<Option<Arc<Computation>>>,
+    /// Why there is none, if that will not change by itself.
+    pub stall: Mutex<Option<CannotCompute>>,
     pub votes: Latest<Votes>,
     pub attestation: Latest<Option<Attestation>>,
     pub publication: Latest<Option<Publication>>,
     pub progress: Latest<Progress>,
+}
+
+impl Mailbox {
+    pub fn computation(&self) -> Option<Arc<Computation>> {
+        self.computation.lock().clone()
+    }
 }
 
 #[derive(Default)]
@@ -77,7 +83,9 @@ pub fn open(post: &Arc<Post>, window: Window, life: Life, start: Start) -> Task 
     let (desk, mail) = mpsc::channel(MAIL_MAX);
     let mailbox = Arc::new(Mailbox {
         desk,
-        computation: OnceLock::new(),
+        handover: Latest::default(),
+        computation: Mutex::default(),
+        stall: Mutex::default(),
         votes: Latest::default(),
         attestation: Latest::default(),
         publication: Latest::default(),
@@ -99,15 +107,16 @@ impl Live {
     async fn see_through(self, life: Life, start: Start, mail: mpsc::Receiver<Mail>) -> Result<(), Error> {
         let (post, worker, shard) = (&self.post, &self.post.worker, self.post.shard(self.window));
         let journal = worker.host.open_journal(&intake_journal(shard)).await?;
-        let (to_table, from_desk) = mpsc::unbounded_channel();
         let seat = Seat { shard, me: worker.me, key: worker.key.clone(), life };
-        let desk = worker.spawn_vital(desk::run(self.clone(), seat, start, journal, mail, to_table));
+        let desk = worker.spawn_vital(desk::run(self.clone(), seat, start, journal, mail));
         let _closing = worker.host.spawn(self.clone().close_in_time());
 
-        let mut attempts = Attempts::open(&self).await?;
+        let mut attempts = Attempts::open(&self, start).await?;
+        let (results, computed) = oneshot::channel();
         let record = tokio::select! {
             biased;
-            record = async { Ok::<_, Error>(self.compute(from_desk, attempts.begin(&self).await?).await) } => record?,
+            Err(error) = circuits::follow(&self, &mut attempts, results) => return Err(error.into()),
+            record = self.publish(computed) => record,
             record = self.adopt() => record,
         };
         post.archive.store(record).await?;
@@ -164,10 +173,11 @@ impl Live {
     }
 
     /// Never returns if our results are not the published ones.
-    async fn compute(&self, from_desk: mpsc::UnboundedReceiver<desk::Handover>, memory_bytes: u64) -> Record {
+    async fn publish(&self, computed: oneshot::Receiver<Computed>) -> Record {
         let (post, host) = (&self.post, &self.post.worker.host);
-        let Computed { agreed, results, cleared, bidders } =
-            clearing::clear(self, from_desk, memory_bytes).await;
+        let Ok(computed) = computed.await else { return pending().await };
+        self.count(&computed);
+        let Computed { agreed, results, cleared, bidders, .. } = computed;
         let _reporting = host.spawn(self.clone().report_computed(cleared.clone()));
         let _certifying = host.spawn(self.clone().certify(cleared.clone()));
         let edition = Arc::new(Edition::new(post, results.clone(), bidders.await));
@@ -193,6 +203,18 @@ impl Live {
         self.mailbox.progress.update(|progress| progress.announced = true);
         host.sleep(LULL).await;
         host.compute(move || results.record(publication, &agreed)).await
+    }
+
+    fn count(&self, computed: &Computed) {
+        let worker = &self.post.worker;
+        {
+            let mut counters = worker.counters.lock();
+            counters.shards_computed += 1;
+            counters.bids_cleared += computed.bids;
+            counters.and_gates += computed.cost.and_gates;
+        }
+        worker.costs.lock().entry((self.post.deployment, self.post.index)).or_default().add(computed.cost);
+        worker.report_computing();
     }
 
     async fn report_computed(self, cleared: Cleared) {

@@ -8,5 +8,6 @@
 mod gateway;
 mod interval;
 mod memory;
+mod panics;
 mod recovery;
 mod trial;

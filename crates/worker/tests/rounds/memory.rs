@@ -13,7 +13,7 @@ fn count(site: &Site, path: &str) -> u64 {
 }
 
 /// Deploys the rule under another name, and waits until its first round, which has no auctions, is published.
-async fn another_deployment_goes_on(site: &Site) {
+pub async fn another_deployment_goes_on(site: &Site) {
     let program = Box::new(Program { name: "other".into(), ..site.program.clone() });
     site.admin.change(Change::Deploy { program, schedule: Schedule::BY_HAND }).await.unwrap();
     site.admin.close(Window::first(1)).await;

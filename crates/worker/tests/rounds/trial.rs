@@ -4,7 +4,7 @@ use bulkhead_client::Admin;
 use bulkhead_compiler::{Options, compile};
 use bulkhead_engine::Engine;
 use bulkhead_harness::play::{Happening, Outcome, Play, play_workload};
-use bulkhead_primitives::{OperatorId, SecretKey, Time, Window};
+use bulkhead_primitives::{Digest, OperatorId, SecretKey, Time, Window};
 use bulkhead_protocol::{
     fixtures::operator_key,
     genesis::{Cluster, Contact},
@@ -179,6 +179,10 @@ impl Site {
     }
 
     pub fn start_worker_with(&self, operator: u8, index: u8, memory_bytes: u64) {
+        self.start_release(operator, index, memory_bytes, bulkhead_deployment::CIRCUITS_HASH);
+    }
+
+    pub fn start_release(&self, operator: u8, index: u8, memory_bytes: u64, circuits_hash: Digest) {
         let machine = self.worker(operator, index);
         let config = bulkhead_worker::Config {
             control: address(&self.control(operator)),
@@ -187,6 +191,7 @@ impl Site {
             cold: self.trial.policy.cold,
             grace: self.trial.policy.grace(),
             memory_bytes,
+            circuits_hash,
         };
         let host = machine.boot();
         let node = bulkhead_worker::run(host.clone(), config, operator_key(OperatorId(operator)));

@@ -1,0 +1,305 @@
+//! Operators on different releases, and deployments that move to other circuits.
+//!
+//! Every staged run also checks each result against the central program, that no mask covers two values, that no
+//! operator signs two heads for a window, and that no honest operator is named.
+
+#![expect(clippy::unwrap_used, reason = "a test fails by panicking")]
+
+use bulkhead_deployment::CIRCUITS_HASH;
+use bulkhead_harness::local::Node;
+use bulkhead_joint::wire::Message as Joint;
+use bulkhead_lab::{
+    intercept::{Insider, Line, Meddler, Message, Peer},
+    simulate::{Cluster, Fault, Member, Scenario, Staged, stage},
+};
+use bulkhead_primitives::{Digest, OperatorId, Window};
+use bulkhead_protocol::{
+    admin::Status,
+    circuits::{Circuits, CircuitsSerial, Network},
+    feed::Report,
+    motion::Change,
+};
+use bulkhead_sharing::Shape;
+use bulkhead_workload::Arbitrary;
+use parking_lot::Mutex;
+use std::{
+    collections::BTreeSet,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
+
+/// It has all that a second computation could get wrong: lasting secrets, private outputs, draws, and a recipient
+/// that never bids and so is sent envelopes.
+const RAFFLE: &str = "
+committee 7 tolerating 2;
+party Bank;
+family Player;
+
+program raffle(pot: u8) {
+    state per pot;
+    state total: u32 {read: nobody, trust: all} = 0;
+    state luck: u32 {read: nobody, trust: all} = 0;
+    input stakes: [u16] from Player {read: sender, trust: sender};
+    let stakes = endorse stakes to {trust: all};
+    total += stakes.sum_by(|stake| stake.value as u32);
+    luck = luck ^ stakes.sum_by(|stake| stake.value as u32 & random(u32));
+    output held to Bank = declassify (total, luck) to {read: Bank};
+    output lowest to all = declassify stakes.min_by(|stake| stake.value).map(|stake| stake.sender) to {read: all};
+}";
+const BUDGET: &str = include_str!("../../../examples/budget.bh");
+
+const OTHER_RELEASE: Digest = Digest([7; 32]);
+/// It calls for wide gates and folded vectors, which the default network does not.
+const APART: Network = Network { round_trip_micros: 60_000, megabits_per_second: 1_000 };
+const SECOND_WINDOW: Window = Window { deployment: 0, round: 1, stage: 0 };
+
+fn scenario(source: &str) -> Scenario {
+    let plan = Arbitrary { rounds: 3, auctions: 6, members: 4, ..Arbitrary::default() };
+    let mut scenario = Scenario::calm().deploying(source, |interface| plan.generate(interface)).unwrap();
+    Arc::get_mut(&mut scenario.exchanges[0]).unwrap().program.shape = Shape::new(2, 3).unwrap();
+    scenario
+}
+
+fn worker(operator: u8) -> Member {
+    Member::Node(Node { operator: OperatorId(operator), worker: Some(0) })
+}
+
+fn change_release(cluster: &Cluster, operator: u8, hash: Digest) {
+    cluster.releases.lock().insert(OperatorId(operator), hash);
+    cluster.boot(&worker(operator));
+}
+
+async fn circuits(cluster: &Cluster) -> Circuits {
+    cluster.admin.agreed(|status| Some(status.deployments.first()?.circuits)).await
+}
+
+async fn move_to(cluster: &Cluster, hash: Digest, network: Network) {
+    let circuits = circuits(cluster).await.next(hash, network);
+    cluster.admin.change(Change::MoveCircuits { deployment: 0, circuits }).await.unwrap();
+}
+
+async fn until(cluster: &Cluster, holds: impl Fn() -> bool) {
+    while !holds() {
+        cluster.world.sleep(Duration::from_millis(1)).await;
+    }
+}
+
+/// Waits until so many operators say that they lack the circuits for this window.
+async fn until_stalled(cluster: &Cluster, operators: usize, window: Window) {
+    let is_stalled = |status: &Status| {
+        let stall = status.workers.first()?.computing.stalls.first()?;
+        (stall.shard.window == window && stall.reason.contains("`admin circuits`")).then_some(())
+    };
+    cluster.admin.until(operators, is_stalled).await;
+}
+
+/// What the workers have done in the second window.
+#[derive(Default)]
+struct Seen {
+    /// Who has sent a vector, and under which serial.
+    senders: BTreeSet<(u8, CircuitsSerial)>,
+    finished: BTreeSet<u8>,
+}
+
+/// Watches the second window. Under serial 0, it lets no vectors reach the operators that are `starved`.
+struct Watch {
+    seen: Arc<Mutex<Seen>>,
+    starved: &'static [u8],
+}
+
+impl Meddler for Watch {
+    fn outgoing(&mut self, insider: &mut Insider, line: &Line, message: Message) -> Vec<Message> {
+        let mut seen = self.seen.lock();
+        match &message {
+            Message::Joint(address, Joint::Vector { .. }) if address.shard.window == SECOND_WINDOW => {
+                seen.senders.insert((insider.me.0, address.serial));
+                let is_starved = matches!(line.peer, Peer::Operator(peer) if self.starved.contains(&peer.0));
+                if is_starved && address.serial == CircuitsSerial(0) {
+                    return Vec::new();
+                }
+            }
+            Message::Report(Report::Computed(cleared)) if cleared.shard.window == SECOND_WINDOW => {
+                seen.finished.insert(insider.me.0);
+            }
+            _ => {}
+        }
+        vec![message]
+    }
+}
+
+fn watch(scenario: &mut Scenario, starved: &'static [u8]) -> Arc<Mutex<Seen>> {
+    let seen = Arc::<Mutex<Seen>>::default();
+    let shared = seen.clone();
+    scenario.meddlers.push(Box::new(move || Box::new(Watch { seen: shared.clone(), starved })));
+    seen
+}
+
+/// Fails unless the script runs to its end.
+fn run(seed: u64, scenario: Scenario, script: impl AsyncFnOnce(&Cluster)) -> Staged {
+    let has_ended = AtomicBool::new(false);
+    let staged = stage(seed, scenario, async |cluster| {
+        script(cluster).await;
+        has_ended.store(true, Ordering::Relaxed);
+    });
+    let staged = staged.unwrap();
+    assert!(has_ended.into_inner());
+    staged
+}
+
+#[test]
+fn an_operator_on_another_release_takes_bids_and_adopts_results_but_sends_no_share() {
+    let mut scenario = scenario(BUDGET);
+    let seen = watch(&mut scenario, &[]);
+    let staged = run(0, scenario, async |cluster| {
+        change_release(cluster, 6, OTHER_RELEASE);
+        until_stalled(cluster, 1, SECOND_WINDOW).await;
+    });
+    let senders: Vec<_> = seen.lock().senders.iter().map(|(operator, _)| *operator).collect();
+    assert_eq!(senders, [0, 1, 2, 3, 4, 5]);
+    assert!(staged.took("other-circuits") >= 3);
+}
+
+#[test]
+fn a_deployment_moves_to_a_new_release_and_back_in_mid_computation_with_its_state() {
+    let mut scenario = scenario(BUDGET);
+    let seen = watch(&mut scenario, &[0, 1, 2]);
+    run(1, scenario, async |cluster| {
+        until(cluster, || seen.lock().senders.len() == 7).await;
+        for operator in 0..5 {
+            change_release(cluster, operator, OTHER_RELEASE);
+        }
+        until_stalled(cluster, 5, SECOND_WINDOW).await;
+        move_to(cluster, OTHER_RELEASE, APART).await;
+        until(cluster, || seen.lock().senders.contains(&(0, CircuitsSerial(1)))).await;
+        for operator in 0..5 {
+            change_release(cluster, operator, CIRCUITS_HASH);
+        }
+        let first = cluster.scenario.exchanges[0].program.first_circuits;
+        move_to(cluster, first.hash, first.network).await;
+        assert_eq!(circuits(cluster).await.serial, CircuitsSerial(2));
+    });
+    assert!(!seen.lock().senders.contains(&(6, CircuitsSerial(1))));
+}
+
+/// Keeps operators 3 and 4 from getting the second window's last vectors under serial 0.
+struct WithholdEnding {
+    /// For each stream, the index of its last vector.
+    last: [u32; 2],
+}
+
+impl Meddler for WithholdEnding {
+    fn incoming(&mut self, insider: &mut Insider, _: &Line, message: Message) -> Vec<Message> {
+        if let Message::Joint(address, Joint::Vector { name, .. }) = &message
+            && address.shard.window == SECOND_WINDOW
+            && address.serial == CircuitsSerial(0)
+            && name.index == self.last[usize::from(name.stream)]
+            && insider.me.0 >= 3
+        {
+            return Vec::new();
+        }
+        vec![message]
+    }
+}
+
+/// Notes the index of each stream's last vector in the second window.
+struct NoteEnding(Arc<Mutex<[u32; 2]>>);
+
+impl Meddler for NoteEnding {
+    fn outgoing(&mut self, _: &mut Insider, _: &Line, message: Message) -> Vec<Message> {
+        if let Message::Joint(address, Joint::Vector { name, .. }) = &message
+            && address.shard.window == SECOND_WINDOW
+        {
+            let last = &mut self.0.lock()[usize::from(name.stream)];
+            *last = name.index.max(*last);
+        }
+        vec![message]
+    }
+}
+
+/// Three operators have signed the head, which is too few to publish it. With two down, the other two need those
+/// three to compute it all again, and must arrive at the same head.
+#[test]
+fn a_window_that_some_have_finished_is_computed_again_to_the_same_head() {
+    let last = Arc::<Mutex<[u32; 2]>>::default();
+    let mut rehearsal = scenario(RAFFLE);
+    let noted = last.clone();
+    rehearsal.meddlers.push(Box::new(move || Box::new(NoteEnding(noted.clone()))));
+    run(2, rehearsal, async |_| {});
+    let last = *last.lock();
+
+    let mut scenario = scenario(RAFFLE);
+    let seen = watch(&mut scenario, &[]);
+    scenario.meddlers.push(Box::new(move || Box::new(WithholdEnding { last })));
+    let staged = run(2, scenario, async |cluster| {
+        until(cluster, || seen.lock().finished.len() == 3).await;
+        for operator in [5, 6] {
+            cluster.machine(&worker(operator)).crash();
+        }
+        move_to(cluster, CIRCUITS_HASH, APART).await;
+        until(cluster, || seen.lock().finished.len() == 5).await;
+        for operator in [5, 6] {
+            cluster.boot(&worker(operator));
+        }
+    });
+    assert!(seen.lock().senders.contains(&(0, CircuitsSerial(1))));
+    assert!(staged.took("mask: OutputPad again") > 0 && staged.took("mask: CarryPad again") > 0);
+    // Both streams have results for the bank, but which stream has which must not show.
+    for record in &staged.audits[0].0.shards[..3] {
+        assert_eq!(record.results.iter().map(|result| result.envelopes.len()).sum::<usize>(), 1);
+    }
+}
+
+/// As a slow link might, it delivers each peer's old vectors just ahead of the first under the new serial.
+#[derive(Default)]
+struct LateVectors {
+    old: Vec<(Peer, Message)>,
+}
+
+impl Meddler for LateVectors {
+    fn incoming(&mut self, insider: &mut Insider, line: &Line, message: Message) -> Vec<Message> {
+        let Message::Joint(address, joint) = &message else { return vec![message] };
+        if address.shard.window != SECOND_WINDOW || !matches!(joint, Joint::Vector { .. }) {
+            return vec![message];
+        }
+        if address.serial == CircuitsSerial(0) {
+            self.old.push((line.peer.clone(), message));
+            return Vec::new();
+        }
+        let mut messages = Vec::new();
+        for (peer, old) in &self.old {
+            if *peer == line.peer {
+                insider.confess("delivered an old vector late");
+                messages.push(old.clone());
+            }
+        }
+        messages.push(message);
+        messages
+    }
+}
+
+#[test]
+fn an_honest_vector_of_the_old_circuits_takes_no_slot_and_is_no_evidence() {
+    let mut scenario = scenario(BUDGET);
+    let seen = watch(&mut scenario, &[]);
+    scenario.meddlers.push(Box::new(|| Box::new(LateVectors::default())));
+    let staged = run(3, scenario, async |cluster| {
+        until(cluster, || seen.lock().senders.len() == 7).await;
+        move_to(cluster, CIRCUITS_HASH, APART).await;
+    });
+    assert!(staged.took("cheated: delivered an old vector late") >= 5);
+}
+
+#[test]
+fn circuits_move_again_and_again_while_operators_crash() {
+    let mut moves = 0;
+    for seed in 0..2 {
+        let mut scenario = scenario(RAFFLE);
+        scenario.faults = vec![Fault::Retuning, Fault::Retuning, Fault::Crash];
+        scenario.fault_gap = Duration::from_millis(500);
+        moves += stage(seed, scenario, async |_| {}).unwrap().took("fault: Retuning");
+    }
+    assert!(moves >= 4, "{moves} moves");
+}

@@ -1,0 +1,87 @@
+//! Which circuits compute a deployment's results, and how workers get on with them.
+//!
+//! A program fixes its results. The *circuits* fix how they are reached, and so which gate takes which mask. If two
+//! honest operators put one mask on different values, t listeners could read the difference. So the ledger names one
+//! set of circuits for each deployment, a worker computes only if it has those very ones, and the masks of one
+//! [serial](CircuitsSerial) are never those of another.
+//!
+//! A motion to change the circuits names no window, since the ledger cannot see which are published. Every window
+//! that a worker has not stored is computed under the latest serial, perhaps for the second time. Nothing under a
+//! head may therefore depend on the circuits.
+
+use bulkhead_primitives::{DeploymentId, Digest, Shard};
+pub use bulkhead_sharing::CircuitsSerial;
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Circuits {
+    /// Each motion raises it by one, even one that goes back to an earlier hash.
+    pub serial: CircuitsSerial,
+    /// Of all that a worker is built from: see `bulkhead_deployment::CIRCUITS_HASH`.
+    pub hash: Digest,
+    /// What the circuits are tuned for. Unlike the compiler's network, it is not in the program's hash.
+    pub network: Network,
+}
+
+impl Circuits {
+    /// The circuits that may follow these.
+    pub fn next(&self, hash: Digest, network: Network) -> Self {
+        Self { serial: CircuitsSerial(self.serial.0.saturating_add(1)), hash, network }
+    }
+}
+
+/// The links between operators.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Network {
+    pub round_trip_micros: u32,
+    /// What one operator can send to all its peers together.
+    pub megabits_per_second: u32,
+}
+
+impl Network {
+    const ROUND_TRIP_MAX: Duration = Duration::from_secs(60);
+
+    pub fn round_trip(self) -> Duration {
+        Duration::from_micros(self.round_trip_micros.into())
+    }
+
+    pub fn bytes_a_second(self) -> u64 {
+        u64::from(self.megabits_per_second) * 125_000
+    }
+
+    pub(crate) fn is_usable(self) -> bool {
+        self.megabits_per_second > 0 && self.round_trip() <= Self::ROUND_TRIP_MAX
+    }
+}
+
+/// One worker's own account of its computing. Nobody signs it, and nothing is decided by it.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Computing {
+    /// For each shard that has one, the earliest window that this worker cannot compute.
+    pub stalls: Vec<Stall>,
+    /// For each shard that this process has computed.
+    pub costs: Vec<(DeploymentId, u16, Cost)>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stall {
+    pub shard: Shard,
+    pub reason: String,
+}
+
+/// What some computations took.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cost {
+    /// In all of them together.
+    pub and_gates: u64,
+    /// The most that followed one another in any one stream.
+    pub exchanges: u64,
+}
+
+impl Cost {
+    pub fn add(&mut self, other: Self) {
+        self.and_gates = self.and_gates.saturating_add(other.and_gates);
+        self.exchanges = self.exchanges.max(other.exchanges);
+    }
+}
