@@ -8,6 +8,7 @@
 //! way, and gets a receipt only if the log counts it. Whatever is not kept can still be fetched.
 
 use crate::{Intake, quota::Usage};
+use bulkhead_primitives::work::{self, Work};
 use bulkhead_protocol::{
     ledger::Ledger,
     sheet::{CheckedSheet, SheetId},
@@ -19,6 +20,13 @@ pub(crate) struct LateSheets {
     sheets: HashMap<SheetId, CheckedSheet>,
     /// Of all that were ever kept. It is a quota of its own, so a party whose book is full can still be late.
     usage: Usage,
+}
+
+impl LateSheets {
+    fn take(&mut self, id: &SheetId) -> Option<CheckedSheet> {
+        work::charge(Work::Lookup, 1);
+        self.sheets.remove(id)
+    }
 }
 
 impl Intake {
@@ -41,7 +49,7 @@ impl Intake {
             return;
         }
         let lacking = self.copies.all().flat_map(|copy| &copy.ids[copy.places.len()..]);
-        let listed: Vec<_> = lacking.filter_map(|id| self.late.sheets.remove(id)).collect();
+        let listed: Vec<_> = lacking.filter_map(|id| self.late.take(id)).collect();
         if !listed.is_empty() {
             tracing::info!(
                 path = "late-sheet-wanted",

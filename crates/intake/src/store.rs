@@ -1,6 +1,7 @@
 //! The sheets that an operator holds, and the list of those that it answers for.
 
 use crate::quota::Usage;
+use bulkhead_primitives::work::{self, Work};
 use bulkhead_protocol::sheet::{CheckedSheet, SheetId};
 use std::collections::HashMap;
 
@@ -20,6 +21,7 @@ impl Store {
     }
 
     pub fn place(&self, id: &SheetId) -> Option<u32> {
+        work::charge(Work::Lookup, 1);
         self.places.get(id).copied()
     }
 

@@ -5,6 +5,7 @@
 
 mod metered;
 
+use crate::work::{self, Work};
 use bytes::Bytes;
 use metered::Metered;
 use serde::{Serialize, de::DeserializeOwned};
@@ -25,6 +26,7 @@ pub(crate) fn append<T: Serialize + ?Sized>(to: Vec<u8>, value: &T) -> Vec<u8> {
 /// Decodes exactly one value. It may take 32 times the input's length in memory, so whatever is large and comes from
 /// another party goes through [`decode_within`] instead.
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
+    work::charge(Work::Byte, bytes.len());
     match postcard::take_from_bytes(bytes) {
         Ok((value, [])) => Ok(value),
         _ => Err(Malformed),
@@ -51,7 +53,9 @@ pub fn decode_start_within<T: DeserializeOwned>(
 ) -> Result<(T, &[u8]), Malformed> {
     let mut from = postcard::Deserializer::from_bytes(bytes);
     let left_bytes = Cell::new(list_bytes_max);
-    let value = T::deserialize(Metered::new(&mut from, &left_bytes)).map_err(|_| Malformed)?;
+    let value = T::deserialize(Metered::new(&mut from, &left_bytes));
+    work::charge(Work::Byte, bytes.len() + (list_bytes_max - left_bytes.get()));
+    let value = value.map_err(|_| Malformed)?;
     let rest = from.finalize().map_err(|_| Malformed)?;
     Ok((value, rest))
 }

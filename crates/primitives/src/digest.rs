@@ -1,4 +1,7 @@
-use crate::codec;
+use crate::{
+    codec,
+    work::{self, Work},
+};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
@@ -16,6 +19,7 @@ impl Digest {
     }
 
     pub fn of_bytes(bytes: &[u8]) -> Self {
+        work::charge(Work::Byte, bytes.len());
         Self(blake3::hash(bytes).into())
     }
 }

@@ -2,7 +2,10 @@
 //!
 //! Only digests are signed. A digest's domain says what was meant.
 
-use crate::{Digest, codec};
+use crate::{
+    Digest, codec,
+    work::{self, Work},
+};
 use commonware_codec::{Copying, DecodeExt};
 use commonware_cryptography::{BatchEntry, BatchVerifier, ed25519};
 use commonware_cryptography_curve25519::signing::{self, SigningKey, VerifyingKey};
@@ -53,6 +56,7 @@ impl SecretKey {
     }
 
     pub fn sign(&self, digest: &Digest) -> Signature {
+        work::charge(Work::Sign, 1);
         let mut bytes = [0; 64];
         bytes.copy_from_slice(&self.0.signer.sign(NAMESPACE, &digest.0));
         Signature(bytes)
@@ -85,6 +89,7 @@ impl PublicKey {
 
     #[must_use]
     pub fn verify(&self, digest: &Digest, signature: &Signature) -> bool {
+        work::charge(Work::Verify, 1);
         self.0.verify(NAMESPACE, &digest.0, &signature.parse())
     }
 }
@@ -161,7 +166,14 @@ pub fn verify_together(claims: &[Claim], random: &mut impl CryptoRng) -> Vec<boo
         true => claims.len() >= SMALLEST_WIDE_BATCH && wide_batch_holds(claims, random),
         false => claims.len() > 1 && narrow_batch_holds(claims, random),
     };
-    claims.iter().map(|(key, digest, signature)| all_hold || key.verify(digest, signature)).collect()
+    let holds = |(key, digest, signature): &Claim| all_hold || key.verify(digest, signature);
+    let verdicts: Vec<bool> = work::uncharged(|| claims.iter().map(holds).collect());
+    // The price follows from the verdicts alone, so that a simulation is the same on every processor.
+    work::charge(Work::VerifyInBatch, claims.len());
+    if verdicts.contains(&false) {
+        work::charge(Work::Verify, claims.len());
+    }
+    verdicts
 }
 
 /// Without one, the library that we use for all else checks a batch at half the speed of the older one.

@@ -11,6 +11,7 @@ mod names;
 mod outcome;
 mod signed;
 mod time;
+pub mod work;
 
 pub use digest::Digest;
 pub use keys::{BadKey, PublicKey, SecretKey, Signature, verify_together};

@@ -1,6 +1,7 @@
 //! Virtual time, and the seeded choice of which task runs next.
 
-use bulkhead_host::Rng;
+use bulkhead_host::{Rng, backend::Pool};
+use bulkhead_primitives::work;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
@@ -32,16 +33,38 @@ pub struct Process {
     pub vanished: AtomicBool,
     /// While it is paused, the tasks that would have run.
     held: Mutex<Option<Vec<Arc<Ticket>>>>,
+    /// Whether its [work] takes virtual time.
+    pays_for_work: bool,
+    light_core: Mutex<LightCore>,
+}
+
+/// The one core that all of a process's light tasks share. Each heavy task has a core to itself.
+#[derive(Default)]
+struct LightCore {
+    busy_until: Duration,
+    /// While a task runs on it: what the meter of work read when the task began.
+    meter_at_start: Option<Duration>,
 }
 
 impl Process {
-    pub fn new(span: tracing::Span) -> Self {
+    pub fn new(span: tracing::Span, pays_for_work: bool) -> Self {
         Self {
             span,
             alive: AtomicBool::new(true),
             refused_a_write: AtomicBool::new(false),
             vanished: AtomicBool::new(false),
             held: Mutex::new(None),
+            pays_for_work,
+            light_core: Mutex::default(),
+        }
+    }
+
+    /// How far the work that its light tasks have done puts the process ahead of the world, which is at `elapsed`.
+    pub fn lead(&self, elapsed: Duration) -> Duration {
+        let core = self.light_core.lock();
+        match core.meter_at_start {
+            Some(start) => work::spent() - start,
+            None => core.busy_until.saturating_sub(elapsed),
         }
     }
 
@@ -76,6 +99,18 @@ impl Wake for Ticket {
 struct Task {
     process: Arc<Process>,
     work: BoxFuture<'static, ()>,
+    pool: Pool,
+    busy_until: Duration,
+}
+
+impl Task {
+    /// When its core has done the work so far.
+    fn free_at(&self) -> Duration {
+        match self.pool {
+            Pool::Light => self.process.light_core.lock().busy_until,
+            Pool::Heavy => self.busy_until,
+        }
+    }
 }
 
 pub struct Executor {
@@ -139,10 +174,11 @@ impl Executor {
         Timer { executor: self.clone(), key: (due, self.serial()) }
     }
 
-    pub fn spawn(&self, process: &Arc<Process>, work: BoxFuture<'static, ()>) {
+    pub fn spawn(&self, process: &Arc<Process>, pool: Pool, work: BoxFuture<'static, ()>) {
         if process.is_alive() && !self.ended.load(Relaxed) {
             let task = self.serial();
-            self.tasks.lock().insert(task, Task { process: process.clone(), work });
+            let process = process.clone();
+            self.tasks.lock().insert(task, Task { process, work, pool, busy_until: Duration::ZERO });
             self.enqueue(task);
         }
     }
@@ -203,17 +239,38 @@ impl Executor {
             tickets.push(ticket);
             drop(held);
             true
+        } else if task.free_at() > self.elapsed() {
+            drop(held);
+            self.timers.lock().insert((task.free_at(), self.serial()), ticket.into());
+            true
         } else {
             drop(held);
-            self.poll(&mut task, &ticket.into())
+            self.poll_and_charge(&mut task, &ticket.into())
         };
         if unfinished && task.process.is_alive() {
             self.tasks.lock().insert(number, task);
         }
     }
 
+    /// What the task sends leaves at once, and its core is busy afterwards. So a reply is early by one step's work.
+    fn poll_and_charge(&self, task: &mut Task, waker: &Waker) -> bool {
+        if !task.process.pays_for_work {
+            return self.poll(task, waker);
+        }
+        let meter_at_start = work::spent();
+        if task.pool == Pool::Light {
+            task.process.light_core.lock().meter_at_start = Some(meter_at_start);
+        }
+        let unfinished = self.poll(task, waker);
+        task.busy_until = self.elapsed() + (work::spent() - meter_at_start);
+        if task.pool == Pool::Light {
+            *task.process.light_core.lock() = LightCore { busy_until: task.busy_until, meter_at_start: None };
+        }
+        unfinished
+    }
+
     /// Says whether there is more to do.
-    fn poll(&self, Task { process, work }: &mut Task, waker: &Waker) -> bool {
+    fn poll(&self, Task { process, work, .. }: &mut Task, waker: &Waker) -> bool {
         let _inside = process.span.enter();
         match catch_unwind(AssertUnwindSafe(|| work.as_mut().poll(&mut Context::from_waker(waker)))) {
             Ok(progress) => progress.is_pending(),

@@ -15,6 +15,7 @@
 //!
 //! The seed decides which ready task runs next, how long each frame and each flush takes, and what a
 //! crash leaves of unsynced writes. Any address can be listened on, by one listener at a time.
+//! Computing takes no time, unless a machine is told to [charge for it](Machine::charge_for_work).
 //! Set `BULKHEAD_LOG` (say to `bulkhead=debug`) to see the nodes' logs, stamped with virtual time.
 
 pub mod damage;

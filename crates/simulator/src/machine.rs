@@ -17,16 +17,16 @@ use rand::RngExt;
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicI64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicI64, Ordering::Relaxed},
     },
     time::Duration,
 };
 
 /// When every simulation starts: early in 2027.
 const START: Time = Time { unix_micros: 1_800_000_000_000_000 };
-/// A heavy task may have to wait for a thread.
 /// What the monotonic clocks show at the start.
 const UPTIME: Duration = Duration::from_secs(1 << 30);
+/// A heavy task may have to wait for a thread.
 const HEAVY_WAIT_MAX: Duration = Duration::from_millis(2);
 
 #[derive(Clone)]
@@ -38,6 +38,7 @@ struct Parts {
     wires: Arc<Wires>,
     drive: Arc<Drive>,
     skew_micros: Arc<AtomicI64>,
+    pays_for_work: AtomicBool,
     process: Mutex<Option<Arc<Process>>>,
 }
 
@@ -49,6 +50,7 @@ impl Machine {
             wires: wires.clone(),
             drive: Arc::new(Drive::new(executor.clone())),
             skew_micros: Arc::default(),
+            pays_for_work: AtomicBool::new(false),
             process: Mutex::new(None),
         }))
     }
@@ -62,7 +64,8 @@ impl Machine {
         self.crash();
         self.0.wires.set_dark(&self.0.name, false);
         let Parts { name, executor, wires, drive, skew_micros, .. } = &*self.0;
-        let process = Arc::new(Process::new(tracing::error_span!(parent: None, "on", machine = %name)));
+        let span = tracing::error_span!(parent: None, "on", machine = %name);
+        let process = Arc::new(Process::new(span, self.0.pays_for_work.load(Relaxed)));
         *self.0.process.lock() = Some(process.clone());
         Host::new(Backends {
             disk: Arc::new(Mounted { drive: drive.clone(), process: process.clone() }),
@@ -142,6 +145,12 @@ impl Machine {
         self.0.drive.set_flush_time_max(span);
     }
 
+    /// From the next boot on, the process's [work](bulkhead_primitives::work) takes virtual time. Its light tasks
+    /// share one core, so one that is kept busy holds up the others. Unless this is set, computing takes no time.
+    pub fn charge_for_work(&self) {
+        self.0.pays_for_work.store(true, Relaxed);
+    }
+
     /// Lets another machine listen on this one's addresses. Its process, and any later one, is still reached by
     /// callers that are cut off from the new one and not from this.
     pub fn give_up_addresses(&self) {
@@ -170,6 +179,14 @@ struct Core {
     skew_micros: Arc<AtomicI64>,
 }
 
+impl Core {
+    /// The world's time, or a later one if the process has done work that takes until then.
+    fn elapsed(&self) -> Duration {
+        let elapsed = self.executor.elapsed();
+        elapsed + self.process.lead(elapsed)
+    }
+}
+
 impl Scheduler for Core {
     fn wall_clock(&self) -> Time {
         let Time { unix_micros } = START + self.executor.elapsed();
@@ -177,11 +194,11 @@ impl Scheduler for Core {
     }
 
     fn now(&self) -> Instant {
-        Instant::LONG_AGO + UPTIME + self.executor.elapsed()
+        Instant::LONG_AGO + UPTIME + self.elapsed()
     }
 
     fn sleep(&self, span: Duration) -> Sleep {
-        Box::pin(self.executor.timer(span))
+        Box::pin(self.executor.timer_at(self.elapsed().saturating_add(span)))
     }
 
     fn spawn(&self, pool: Pool, mut task: BoxFuture<'static, ()>) {
@@ -192,7 +209,7 @@ impl Scheduler for Core {
                 task.await;
             });
         }
-        self.executor.spawn(&self.process, task);
+        self.executor.spawn(&self.process, pool, task);
     }
 
     fn parallelism(&self) -> usize {

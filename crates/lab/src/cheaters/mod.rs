@@ -20,12 +20,15 @@ mod late_seal;
 mod lie;
 mod mute_leader;
 mod omit;
+mod overload;
 mod replay;
 mod silent;
 mod slander;
 mod sore_loser;
 mod spoil_seeds;
 mod two_faced;
+
+pub use overload::KINDS as OVERLOAD_KINDS;
 
 use crate::intercept::Meddler;
 use serde::{Deserialize, Serialize};
@@ -81,4 +84,6 @@ cheats! {
     "sore-loser" => sore_loser::SoreLoser from 100_000,
     "spoil-seeds" => spoil_seeds::SpoilSeeds from 100_000,
     "false-outage" => false_outage::FalseOutage from 500_000,
+    // It takes a simulation ten times as long, so it is staged and never drawn.
+    "overload" => overload::Overload from 18_446_744_073_709_551_615,
 }

@@ -5,7 +5,7 @@ use bulkhead_host::{
     Host, LinkKind,
     backend::{Acceptor, Attempt, Connection, Network, Reader, Writer},
 };
-use bulkhead_primitives::{PublicKey, SecretKey};
+use bulkhead_primitives::{PublicKey, SecretKey, work};
 use bytes::Bytes;
 use futures::lock::Mutex;
 use std::{
@@ -34,6 +34,12 @@ impl Line {
             let frame = message.encode();
             self.host.spawn(async move { writer.lock().await.write(vec![frame]).await }).detach();
         }
+    }
+
+    /// The same for many frames. It waits while the peer is slow to take them, and says whether the link still stands.
+    pub async fn write(&self, frames: Vec<Bytes>) -> bool {
+        let Some(writer) = self.writer.upgrade() else { return false };
+        writer.lock().await.write(frames).await.is_ok()
     }
 }
 
@@ -139,7 +145,8 @@ struct Way {
 impl Way {
     fn pass(&mut self, frame: Bytes) -> Vec<Bytes> {
         let next = self.stream.after(&frame);
-        self.interceptor.pass(self.direction, &self.line, std::mem::replace(&mut self.stream, next), frame)
+        let stream = std::mem::replace(&mut self.stream, next);
+        work::uncharged(|| self.interceptor.pass(self.direction, &self.line, stream, frame))
     }
 }
 

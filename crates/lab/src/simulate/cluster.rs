@@ -137,6 +137,12 @@ impl Cluster {
     pub(super) fn boot_on(&self, machine: Machine, member: &Member) {
         let is_replaced = self.replacements.lock().is_replaced(&machine);
         machine.set_flush_time_max(self.scenario.flush_time_max);
+        if let Member::Node(node) = member
+            && self.scenario.charges_for_work
+            && !self.scenario.cheats.contains_key(&node.operator)
+        {
+            machine.charge_for_work();
+        }
         let (host, history) = (machine.boot(), self.history.clone());
         let process = match member {
             Member::Node(node) => self.node(&host, *node, is_replaced),

@@ -21,6 +21,9 @@ use rand::{
 };
 use std::{collections::BTreeMap, fmt, sync::Arc, time::Duration};
 
+/// From this seed on, the odd ones charge for work.
+const CHARGING_FIRST_SEED: u64 = 3_000_000;
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Size {
     /// A handful of bidders and auctions, of any example program.
@@ -45,6 +48,8 @@ pub struct Scenario {
     pub may_stop: Option<OperatorId>,
     pub weather: Weather,
     pub flush_time_max: Duration,
+    /// Whether honest nodes' work takes virtual time. Cheaters' never does: they may have any number of machines.
+    pub charges_for_work: bool,
     pub faults: Vec<Fault>,
     /// The mean time between the starts of two faults.
     pub fault_gap: Duration,
@@ -82,12 +87,14 @@ impl Scenario {
             troubled_founding: random.random_bool(0.25),
             rogues: BTreeMap::new(),
             punctual: false,
+            charges_for_work: false,
             meddlers: Vec::new(),
             may_stop: None,
         };
         if seed >= Trick::FIRST_SEED && random.random() {
             scenario.rogues = draw_rogues(&scenario.exchanges, random);
         }
+        scenario.charges_for_work = seed >= CHARGING_FIRST_SEED && seed % 2 == 1;
         Ok(scenario)
     }
 }

@@ -33,6 +33,7 @@ impl Scenario {
             may_stop: None,
             weather: Weather::CALM,
             flush_time_max: Duration::from_millis(1),
+            charges_for_work: false,
             faults: Vec::new(),
             fault_gap: Duration::from_secs(1),
             troubled_founding: false,

@@ -1,7 +1,10 @@
 //! The committee as Simplex sees it: who signs, who leads, and what its signatures prove.
 
 use crate::{ConsensusEpoch, Place, View, leader};
-use bulkhead_primitives::{Committee, Digest, OperatorId, Roster, SecretKey};
+use bulkhead_primitives::{
+    Committee, Digest, OperatorId, Roster, SecretKey,
+    work::{self, Work},
+};
 use bytes::Bytes;
 use commonware_codec::{Copying, Decode, DecodeExt, Encode};
 use commonware_consensus::{
@@ -152,6 +155,7 @@ impl Rules {
         if finalization.epoch() != self.engine_epoch() {
             return None;
         }
+        work::charge(Work::Verify, self.members.committee.quorum());
         let holds = finalization.verify(&mut coefficients(certificate), &self.members.verifier, &Sequential);
         holds.then(|| Proof::of(&finalization, self))
     }
@@ -168,6 +172,7 @@ impl Rules {
         if vote.epoch() != self.engine_epoch() {
             return None;
         }
+        work::charge(Work::Verify, 1);
         let view = self.view(vote.view());
         let (signer, holds, vote) = match vote {
             types::Vote::Notarize(vote) => {

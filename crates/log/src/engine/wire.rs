@@ -5,7 +5,10 @@ use super::{
     gate::{Gate, Output},
 };
 use crate::{Channel, Message};
-use bulkhead_primitives::{OperatorId, codec};
+use bulkhead_primitives::{
+    OperatorId, codec,
+    work::{self, Work},
+};
 use bytes::Bytes;
 use commonware_actor::{Feedback, Unreliable};
 use commonware_cryptography::ed25519::PublicKey;
@@ -66,6 +69,8 @@ impl Receiver for Inbound {
 
     async fn recv(&mut self) -> io::Result<(PublicKey, IoBuf)> {
         let (from, frame, _) = self.0.recv().await.ok_or(io::ErrorKind::BrokenPipe)?;
+        // Simplex verifies with code of its own. Most frames are votes, with one signature.
+        work::charge(Work::Verify, 1);
         Ok((from, frame.into()))
     }
 

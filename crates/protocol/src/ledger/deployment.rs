@@ -10,6 +10,7 @@ use crate::{
 };
 use bulkhead_primitives::{
     AuctionId, Committee, DeploymentId, Epoch, Party, PublicKey, Shard, Signed, Time, Window,
+    work::{self, Work},
 };
 use serde::{Deserialize, Serialize};
 use std::{
@@ -198,6 +199,7 @@ impl Deployment {
     /// Two auctions of a round with one key would both start from its state, and each leave another.
     fn allows_state_keys(&self, round: u64, added: &[Vec<u64>]) -> Result<(), Rejection> {
         let Some(key_words) = &self.program.form.state_key else { return Ok(()) };
+        work::charge(Work::Lookup, self.auctions(round).len() + added.len());
         let mut keys = BTreeSet::new();
         for parameters in self.auctions(round).iter().chain(added) {
             let mut key = Vec::new();

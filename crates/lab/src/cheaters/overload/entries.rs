@@ -1,0 +1,127 @@
+//! The dearest entries of each kind: those that pass every cheap check, and fail the last one or take effect.
+
+use super::ENTRIES_A_PULSE;
+use crate::intercept::Insider;
+use bulkhead_primitives::{
+    Certificate, Digest, OperatorId, Signature, Signed, Statement, Time, Window, codec,
+};
+use bulkhead_protocol::{
+    close::{MoveClose, OutageReport},
+    genesis::{NewEpoch, Unanimous},
+    incarnation::{Incarnation, Scope},
+    ledger::{Entry, Ledger},
+    motion::{Change, Motion},
+    seal::{Extent, HeldSeal, Hold, Seal},
+};
+use bytes::Bytes;
+
+/// A pool takes no entry twice, so each must differ from all before it.
+pub fn dearest(insider: &Insider, window: Window, kind: u64) -> Option<Vec<Bytes>> {
+    let ledger = insider.ledger.as_ref()?;
+    let first_serial = insider.host.now().unix_micros;
+    let mut entry = match kind {
+        0 => unsigned_listing(ledger, Vec::new())?,
+        1 => forged_epoch(insider, ledger),
+        2 => forged_seal(insider, ledger, window)?,
+        3 => forged_move(insider, ledger, window)?,
+        4 => forged_announcement(insider, ledger)?,
+        5 => return restarts(insider, ledger, window),
+        // Each byte becomes an empty list of 24.
+        _ => unsigned_listing(ledger, vec![Vec::new(); 1_000_000])?,
+    };
+    let count = if kind == 6 { 1 } else { 6 * ENTRIES_A_PULSE as u64 };
+    let mut entries = Vec::new();
+    for serial in first_serial..first_serial + count {
+        vary(&mut entry, serial);
+        entries.push(codec::encode(&entry));
+    }
+    Some(entries)
+}
+
+/// Changes nothing that is looked at before the first forgery is found.
+fn vary(entry: &mut Entry, serial: u64) {
+    let last_signature = match entry {
+        Entry::Motion(certificate) => return certificate.statement.serial = serial,
+        Entry::Incarnation(announcement) => {
+            return announcement.statement.nonce = u128::from(serial).to_le_bytes();
+        }
+        Entry::Epoch(epoch) => epoch.signatures.last_mut(),
+        Entry::Seal(held) => held.holds.last_mut().map(|hold| &mut hold.signature),
+        Entry::MoveClose(wanted) => wanted.reports.last_mut().map(|report| &mut report.signature),
+        Entry::Evidence(_) => None,
+    };
+    if let Some(Signature(bytes)) = last_signature {
+        bytes[32..40].copy_from_slice(&serial.to_le_bytes());
+    }
+}
+
+/// It takes a whole check to refuse: it is our true signature, on something else.
+pub fn forgery(insider: &Insider) -> Signature {
+    insider.identity.key.sign(&Digest::ZERO)
+}
+
+/// Our own signature if we are the signer, and otherwise a forgery.
+fn sign_as<T: Statement>(insider: &Insider, signer: OperatorId, statement: T) -> Option<Signed<T>> {
+    Some(Signed { signer, ..insider.sign(statement)? })
+}
+
+/// To judge it, the ledger compares the keys of all the auctions that the round has.
+fn unsigned_listing(ledger: &Ledger, parameters: Vec<Vec<u64>>) -> Option<Entry> {
+    let largest = ledger.deployments().iter().max_by_key(|it| it.auctions(it.first_open().round).len())?;
+    let round = largest.first_open().round;
+    let first = largest.auctions(round).len() as u32;
+    let change = Change::List { deployment: largest.id, round, first, parameters };
+    Some(Entry::Motion(Certificate { statement: Motion { serial: 0, change }, signatures: Vec::new() }))
+}
+
+fn forged_epoch(insider: &Insider, ledger: &Ledger) -> Entry {
+    let statement = NewEpoch { epoch: ledger.epoch() + 1, lives: ledger.control_lives(), seeds: Vec::new() };
+    let ours = insider.identity.key.sign(&statement.digest(ledger.roster().genesis()));
+    Entry::Epoch(Unanimous { statement, signatures: vec![ours; ledger.roster().committee().size()] })
+}
+
+/// For the window after this one, which stays open while this one is cleared.
+fn forged_seal(insider: &Insider, ledger: &Ledger, window: Window) -> Option<Entry> {
+    let shard = ledger.deployment(window.deployment)?.after(window).shard(0);
+    let life = |operator| ledger.life(Scope::of(shard), operator);
+    let seal = Seal { shard, life: life(insider.me), book: Extent::of(&[]), prepared_percent: 0 };
+    let mut holds = Vec::new();
+    for holder in insider.peers().into_iter().take(ledger.roster().committee().quorum() - 1) {
+        holds.push(sign_as(insider, holder, Hold { author: insider.me, seal, life: life(holder) })?);
+    }
+    Some(Entry::Seal(HeldSeal { seal: insider.sign(seal)?, holds }))
+}
+
+fn forged_move(insider: &Insider, ledger: &Ledger, window: Window) -> Option<Entry> {
+    let deployment = ledger.deployment(window.deployment)?;
+    let shard = deployment.after(window).shard(0);
+    let close = deployment.close_of(shard.window);
+    let report = OutageReport { shard, close, proposed: Time::NEVER, has_sealed: false };
+    let committee = ledger.roster().committee();
+    let signers = committee.operators().take(committee.quorum());
+    let reports = signers.map(|signer| sign_as(insider, signer, report)).collect::<Option<_>>()?;
+    Some(Entry::MoveClose(MoveClose { shard, reports }))
+}
+
+/// The log checks these too, to see whether its consensus epoch ends.
+fn forged_announcement(insider: &Insider, ledger: &Ledger) -> Option<Entry> {
+    let victim = *insider.peers().first()?;
+    let life = ledger.life(Scope::Control, victim) + 1;
+    Some(Entry::Incarnation(sign_as(
+        insider,
+        victim,
+        Incarnation { scope: Scope::Control, life, nonce: [0; 16] },
+    )?))
+}
+
+/// True ones, of our own worker. Each takes effect, and so goes to every honest worker.
+fn restarts(insider: &Insider, ledger: &Ledger, window: Window) -> Option<Vec<Bytes>> {
+    let scope = Scope::of(window.shard(0));
+    let next = ledger.life(scope, insider.me) + 1;
+    let mut entries = Vec::new();
+    for life in next..next + ENTRIES_A_PULSE as u32 {
+        let announcement = insider.sign(Incarnation { scope, life, nonce: [0; 16] })?;
+        entries.push(codec::encode(&Entry::Incarnation(announcement)));
+    }
+    Some(entries)
+}

@@ -1,0 +1,181 @@
+//! The dearest messages of each kind, for each link between operators. Each function gives one volley.
+
+use super::{Aim, entries::forgery};
+use crate::intercept::{Insider, Message};
+use bulkhead_control::message::{Message as Control, Published};
+use bulkhead_intake::{BookName, Message as Intake};
+use bulkhead_joint::wire::{Message as Joint, Part, Want};
+use bulkhead_log::{Block, Final, Message as Log, Place};
+use bulkhead_primitives::{Certificate, Digest, Window, merkle};
+use bulkhead_protocol::{
+    incarnation::Scope,
+    results::{Cleared, Head},
+    seal::{Extent, Hold, Seal},
+    sheet::Sheet,
+};
+use bulkhead_worker::wire::Note;
+use bytes::Bytes;
+
+const SHEETS_KEPT: usize = 1024;
+/// As far as a list may run ahead of its sheets.
+const PHANTOM_SHEETS: u32 = 65_536;
+/// How many small notes a worker's rate limit lets through in one volley's time.
+const NOTES_A_VOLLEY: usize = 300;
+/// The same for bytes, on any link.
+const BYTES_A_VOLLEY: usize = 600 << 10;
+
+/// The latest true messages, for the kinds that are dearest when they are true.
+#[derive(Default)]
+pub struct Seen {
+    sheets: Vec<Sheet>,
+    engine_frame: Option<Message>,
+    pulse: Option<Message>,
+    standing: Option<Message>,
+    published: Option<Published>,
+    sealed: Option<Message>,
+    heartbeat: Option<Message>,
+    products: Option<Message>,
+    vector: Option<Message>,
+}
+
+impl Seen {
+    pub fn keep_sheets(&mut self, sheets: &[Sheet]) {
+        self.sheets.extend_from_slice(sheets);
+        self.sheets.drain(..self.sheets.len().saturating_sub(SHEETS_KEPT));
+    }
+
+    pub fn keep(&mut self, message: &Message) {
+        let latest = match message {
+            Message::Log(Log::Engine(..)) => &mut self.engine_frame,
+            Message::Log(Log::Pulse(_)) => &mut self.pulse,
+            Message::Control(Control::Standing(_)) => &mut self.standing,
+            Message::Control(Control::Published(windows)) => return self.published = windows.last().cloned(),
+            Message::Note(Note::Intake(_, Intake::Sealed(_))) => &mut self.sealed,
+            Message::Note(Note::Intake(_, Intake::Heartbeat(_))) => &mut self.heartbeat,
+            Message::Joint(_, Joint::Block { part: Part::Products { .. }, .. }) => &mut self.products,
+            Message::Joint(_, Joint::Vector { .. }) => &mut self.vector,
+            _ => return,
+        };
+        *latest = Some(message.clone());
+    }
+}
+
+/// So many copies, or as many as a volley has bytes for.
+fn copies(message: &Message, count: usize) -> Vec<Bytes> {
+    let frame = message.encode();
+    let count = count.min(BYTES_A_VOLLEY / frame.len()).max(1);
+    vec![frame; count]
+}
+
+pub fn for_log(insider: &Insider, seen: &Seen, aim: Aim) -> Option<Vec<Bytes>> {
+    let parent = Place { view: 0, digest: Digest::ZERO };
+    // Each of its bytes becomes an entry of 32, and the whole is hashed.
+    let swelling = || Block { view: u64::from(insider.me.0), parent, entries: vec![Bytes::new(); 100_000] };
+    let (message, count) = match aim.kind {
+        0 => (seen.engine_frame.clone()?, 300),
+        1 => (seen.pulse.clone()?, 40),
+        2 => (Message::Log(Log::Since(0)), 4),
+        3 => (Message::Log(Log::Want { place: Place { view: 1, ..parent }, tip: 0 }), 4),
+        4 => (Message::Log(Log::Block(swelling())), 6),
+        5 => {
+            let stale =
+                Final { blocks: vec![swelling()], descendants: Vec::new(), certificate: Bytes::new() };
+            (Message::Log(Log::Finals(vec![stale])), 6)
+        }
+        _ => (Message::Log(Log::Entry { tip: 0, entry: vec![0; BYTES_A_VOLLEY].into() }), 1),
+    };
+    Some(copies(&message, count))
+}
+
+pub fn for_control(insider: &Insider, seen: &Seen, aim: Aim) -> Option<Vec<Bytes>> {
+    let window = aim.shard.window;
+    let (message, count) = match aim.kind {
+        0 => (Control::WantPublished(Window::first(window.deployment)), 2),
+        1 => (Control::Published(vec![forged_publication(insider, seen, window)?; 16]), 25),
+        2 => {
+            let certificate = forged_publication(insider, seen, window)?;
+            let statement = certificate.shards.first()?.clone();
+            (Control::Cleared(Certificate { statement, signatures: certificate.head.signatures }), 200)
+        }
+        3 => {
+            // A head is checked unless it is the one that we signed last.
+            let mut frames = Vec::new();
+            for auctions in 0..24 {
+                let head = Head { window, previous: Digest::ZERO, auctions, shards: Digest::ZERO };
+                frames.push(Message::Control(Control::Head(insider.sign(head)?)).encode());
+            }
+            return Some(frames);
+        }
+        4 => (Control::Approvals(vec![(Digest::ZERO, forgery(insider)); 1024]), 50),
+        5 => (Control::WantSeeds(0), 6),
+        _ => {
+            let Some(Message::Control(Control::Standing(mut standings))) = seen.standing.clone() else {
+                return None;
+            };
+            standings.first_mut()?.routes = vec![String::new(); 300_000];
+            (Control::Standing(standings), 2)
+        }
+    };
+    Some(copies(&Message::Control(message), count))
+}
+
+/// The last window that was published, passed off as this one.
+fn forged_publication(insider: &Insider, seen: &Seen, window: Window) -> Option<Published> {
+    let Published { mut head, mut shards } = seen.published.clone()?;
+    for cleared in &mut shards {
+        cleared.shard.window = window;
+    }
+    head.statement.window = window;
+    head.statement.shards = merkle::Tree::new(shards.iter().map(Cleared::leaf).collect()).root();
+    let ours = insider.sign(head.statement.clone())?.signature;
+    for (_, signature) in &mut head.signatures {
+        *signature = ours;
+    }
+    Some(Published { head, shards })
+}
+
+pub fn for_notes(insider: &Insider, seen: &Seen, aim: Aim) -> Option<Vec<Bytes>> {
+    let Aim { shard, peer, kind } = aim;
+    let ledger = insider.ledger.as_ref()?;
+    let book_of = |author| BookName { author, life: ledger.life(Scope::of(shard), author) };
+    let note = |message| Message::Note(Note::Intake(shard.window, message));
+    let ours = book_of(insider.me);
+    let message = match kind {
+        0 => {
+            let seal = Seal { shard, life: book_of(peer).life, book: Extent::of(&[]), prepared_percent: 0 };
+            let mut hold = insider.sign(Hold { author: peer, seal, life: ours.life })?;
+            hold.signature = forgery(insider);
+            note(Intake::Held(hold))
+        }
+        1 => note(Intake::WantPage { book: book_of(peer), start: 0 }),
+        2 => {
+            let ids = seen.sheets.iter().map(|sheet| sheet.id(ledger.roster().genesis()));
+            note(Intake::WantSheets(ids.rev().cycle().take(SHEETS_KEPT).collect()))
+        }
+        3 => note(Intake::Sheets(seen.sheets.iter().rev().cycle().take(SHEETS_KEPT).cloned().collect())),
+        4 => seen.sealed.iter().chain(&seen.heartbeat).next()?.clone(),
+        5 => note(Intake::WantReport { life: ours.life }),
+        _ => Message::Note(Note::WantPiece(Window::first(shard.window.deployment), 0)),
+    };
+    // Beside each kind goes a book of sheets that nobody will ever get, which the peer keeps looking for.
+    let start = PHANTOM_SHEETS / 8 * (insider.host.now().unix_micros / 200_000 % 2) as u32;
+    let ids = vec![Digest::ZERO; PHANTOM_SHEETS as usize / 8];
+    let mut frames = vec![note(Intake::Page { book: ours, start, ids, sheets: PHANTOM_SHEETS }).encode()];
+    frames.extend(copies(&message, NOTES_A_VOLLEY / 2));
+    Some(frames)
+}
+
+pub fn for_joint(seen: &Seen, aim: Aim) -> Option<Vec<Bytes>> {
+    let Some(Message::Joint(_, Joint::Block { series, index, .. })) = seen.products else { return None };
+    let want = |want| Joint::Block { series, index, part: Part::Want(want) };
+    let request = match aim.kind {
+        0 => Joint::Hello,
+        1 => want(Want::Products),
+        2 => want(Want::Claim),
+        3 => want(Want::Answers { stuck: true }),
+        4 => Joint::WantVectors { stream: series.stream, first: 0, count: u8::MAX },
+        5 => return Some(copies(seen.products.as_ref()?, NOTES_A_VOLLEY)),
+        _ => return Some(copies(seen.vector.as_ref()?, NOTES_A_VOLLEY)),
+    };
+    Some(copies(&Message::Joint(aim.shard, request), NOTES_A_VOLLEY))
+}

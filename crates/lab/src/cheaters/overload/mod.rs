@@ -1,0 +1,180 @@
+//! Floods every link with one kind of message after another, each in the form that costs its receiver most.
+//!
+//! It floods from shortly before each close until the window is published, at about the rate that the receiver's
+//! rate limits let through. Each window has the next kind on each link, so [`KINDS`] windows see them all. It also
+//! fills its own blocks and its account in every pool with dear entries. Apart from that the node is honest.
+
+mod entries;
+mod messages;
+
+use crate::intercept::{Insider, Line, Meddler, Message, Peer};
+use bulkhead_intake::Message as Intake;
+use bulkhead_log::Message as Log;
+use bulkhead_primitives::{OperatorId, Shard, Time, Window};
+use bulkhead_protocol::{bidder::Request, feed::Feed};
+use bulkhead_worker::wire::Note;
+use bytes::Bytes;
+use messages::Seen;
+use parking_lot::Mutex;
+use std::{
+    sync::{Arc, Weak},
+    time::Duration,
+};
+
+/// How many kinds there are on each link.
+pub const KINDS: u64 = 7;
+const LEAD: Duration = Duration::from_millis(500);
+const VOLLEY_PERIOD: Duration = Duration::from_millis(20);
+/// With each pulse to or from a peer. Six peers' worth fills a block.
+const ENTRIES_A_PULSE: usize = 400;
+
+#[derive(Clone, Copy, PartialEq)]
+enum LinkType {
+    Log,
+    Control,
+    /// For the shard of this index.
+    Notes(u16),
+    Joint(u16),
+}
+
+/// What is sent on one line in every period.
+type Volley = Mutex<Vec<Bytes>>;
+
+struct Target {
+    line: Line,
+    link_type: LinkType,
+    volley: Arc<Volley>,
+}
+
+#[derive(Default)]
+pub struct Overload {
+    targets: Vec<Target>,
+    /// The first window that we have not seen published.
+    window: Option<Window>,
+    /// Empty between floods.
+    entries: Vec<Bytes>,
+    seen: Seen,
+}
+
+impl Meddler for Overload {
+    fn incoming(&mut self, insider: &mut Insider, line: &Line, message: Message) -> Vec<Message> {
+        let mut messages = Vec::new();
+        match &message {
+            Message::Feed(_, feed) => self.follow(insider, feed),
+            Message::Request(Request::Submit(sheets)) => self.seen.keep_sheets(sheets),
+            // Our node proposes what it takes its peers to have submitted.
+            Message::Log(Log::Pulse(_)) => messages = self.entries_for(line),
+            _ => {}
+        }
+        messages.push(message);
+        messages
+    }
+
+    fn outgoing(&mut self, insider: &mut Insider, line: &Line, message: Message) -> Vec<Message> {
+        let mut messages = Vec::new();
+        match &message {
+            Message::Feed(_, feed) => self.follow(insider, feed),
+            Message::Log(Log::Pulse(_)) => {
+                self.aim(insider, line, LinkType::Log);
+                messages = self.entries_for(line);
+            }
+            Message::Control(_) => self.aim(insider, line, LinkType::Control),
+            Message::Note(note) => {
+                if let Some(index) = insider.shard_served_on(line) {
+                    self.aim(insider, line, LinkType::Notes(index));
+                }
+                // Our true book would take the place of the one that we make up.
+                if matches!(note, Note::Intake(_, Intake::Page { .. })) {
+                    return messages;
+                }
+            }
+            Message::Joint(shard, _) => self.aim(insider, line, LinkType::Joint(shard.index)),
+            _ => {}
+        }
+        self.seen.keep(&message);
+        messages.insert(0, message);
+        messages
+    }
+}
+
+impl Overload {
+    fn aim(&mut self, insider: &Insider, line: &Line, link_type: LinkType) {
+        if self.targets.iter().any(|target| target.line.is_same(line)) {
+            return;
+        }
+        self.targets.retain(|target| target.line.peer != line.peer || target.link_type != link_type);
+        let volley = Arc::default();
+        insider.host.spawn(fire(insider.host.clone(), line.clone(), Arc::downgrade(&volley))).detach();
+        self.targets.push(Target { line: line.clone(), link_type, volley });
+    }
+
+    fn entries_for(&self, line: &Line) -> Vec<Message> {
+        let Peer::Operator(peer) = line.peer else { return Vec::new() };
+        let shares: Vec<_> = self.entries.chunks(ENTRIES_A_PULSE).collect();
+        let Some(share) = shares.iter().cycle().nth(peer.index()) else { return Vec::new() };
+        share.iter().map(|entry| Message::Log(Log::Entry { tip: u64::MAX, entry: entry.clone() })).collect()
+    }
+
+    fn follow(&mut self, insider: &mut Insider, feed: &Feed) {
+        let Some(deployment) = insider.ledger.as_ref().and_then(|ledger| ledger.deployment(0)) else {
+            return;
+        };
+        let window = self.window.get_or_insert(deployment.first_open());
+        match feed {
+            Feed::Published(publication) if publication.head.statement.window.deployment == 0 => {
+                *window = (*window).max(deployment.after(publication.head.statement.window));
+            }
+            Feed::Tick => {}
+            _ => return,
+        }
+        let window = *window;
+        let close = deployment.close_of(window);
+        if close != Time::NEVER && insider.host.now() + LEAD < close {
+            self.entries.clear();
+            for target in &self.targets {
+                target.volley.lock().clear();
+            }
+            return;
+        }
+        let kind =
+            (window.round * u64::from(deployment.program.form.stages) + u64::from(window.stage)) % KINDS;
+        self.reload(insider, window, kind);
+    }
+
+    fn reload(&mut self, insider: &mut Insider, window: Window, kind: u64) {
+        insider.confess("overloaded its peers");
+        if !insider.identity.is_worker {
+            self.entries = entries::dearest(insider, window, kind).unwrap_or_default();
+        }
+        for target in &self.targets {
+            let Peer::Operator(peer) = target.line.peer else { continue };
+            let aim = |index| Aim { shard: window.shard(index), peer, kind };
+            let volley = match target.link_type {
+                LinkType::Log => messages::for_log(insider, &self.seen, aim(0)),
+                LinkType::Control => messages::for_control(insider, &self.seen, aim(0)),
+                LinkType::Notes(index) => messages::for_notes(insider, &self.seen, aim(index)),
+                LinkType::Joint(index) => messages::for_joint(&self.seen, aim(index)),
+            };
+            *target.volley.lock() = volley.unwrap_or_default();
+        }
+    }
+}
+
+/// What a volley is about, and whom it is for.
+#[derive(Clone, Copy)]
+struct Aim {
+    shard: Shard,
+    peer: OperatorId,
+    kind: u64,
+}
+
+/// Ends with the line, or with the meddler.
+async fn fire(host: bulkhead_host::Host, line: Line, volley: Weak<Volley>) {
+    while let Some(frames) = volley.upgrade().map(|volley| volley.lock().clone()) {
+        let period = host.sleep(VOLLEY_PERIOD);
+        if !frames.is_empty() && !line.write(frames).await {
+            return;
+        }
+        period.await;
+    }
+}
