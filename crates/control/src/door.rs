@@ -7,7 +7,7 @@ use crate::{
 use bulkhead_host::{
     Event, Host, Inbox, Incoming, Limits, Link, LinkKind, Listener, Mesh, Ration, Sender, Task,
 };
-use bulkhead_primitives::{Digest, OperatorId, PublicKey, codec};
+use bulkhead_primitives::{Digest, Instant, OperatorId, PublicKey, codec};
 use bulkhead_protocol::{admin, feed::Report, folder::FolderId};
 use std::collections::{BTreeMap, VecDeque};
 use tokio::sync::mpsc;
@@ -99,21 +99,45 @@ impl Door {
     }
 
     /// Cancelling this loses nothing.
-    pub async fn next(&mut self) -> Visit {
-        loop {
-            tokio::select! {
-                biased;
-                Some(visit) = self.visits.recv() => return visit,
-                (from, event) = self.inbox.recv() => match event {
-                    Event::Connected => return Visit::Connected(from),
-                    Event::Disconnected => {}
-                    Event::Frame(frame) => {
-                        if let Some(message) = self.admit(from, &frame) {
-                            return Visit::Peer(from, message);
-                        }
-                    }
-                },
+    ///
+    /// Our own workers and administrator come first, and the peers share the rest of the time.
+    pub fn next(&mut self) -> impl Future<Output = Visit> {
+        // Whatever the node does before it polls us is not the last peer's doing.
+        self.inbox.end_turn();
+        async move {
+            loop {
+                let (from, event) = tokio::select! {
+                    biased;
+                    Some(visit) = self.visits.recv() => return visit,
+                    heard = self.inbox.recv() => heard,
+                };
+                if let Some(visit) = self.visit_of(from, event) {
+                    return visit;
+                }
             }
+        }
+    }
+
+    /// A visit that is waiting already, unless the deadline has come.
+    pub fn waiting_before(&mut self, deadline: Instant) -> Option<Visit> {
+        self.inbox.end_turn();
+        while self.host.now() < deadline {
+            if let Ok(visit) = self.visits.try_recv() {
+                return Some(visit);
+            }
+            let (from, event) = self.inbox.try_recv()?;
+            if let Some(visit) = self.visit_of(from, event) {
+                return Some(visit);
+            }
+        }
+        None
+    }
+
+    fn visit_of(&mut self, from: OperatorId, event: Event) -> Option<Visit> {
+        match event {
+            Event::Connected => Some(Visit::Connected(from)),
+            Event::Disconnected => None,
+            Event::Frame(frame) => Some(Visit::Peer(from, self.admit(from, &frame)?)),
         }
     }
 

@@ -15,11 +15,13 @@
 //!   connection's first frame. Sending never blocks. Both ends agree on its [`LinkKind`].
 //! - **No peer can take what the others need.** The disk has threads and file descriptors that no link can
 //!   use. Each peer has a few name lookups of its own, and callers share the remaining descriptors fairly.
+//!   An [`Inbox`] shares its reader's time evenly among the peers.
 
 pub mod backend;
 pub mod commonware;
 mod contain;
 mod dial;
+mod fair;
 mod journal;
 mod link;
 mod link_budget;
@@ -32,6 +34,7 @@ mod task;
 
 pub use contain::Panic;
 pub use dial::{Dial, Event, Events};
+pub use fair::FairQueue;
 pub use journal::{DiskError, Journal};
 pub use link::{Incoming, Limits, Link, LinkKind, Listener, Receiver};
 pub use link_budget::{Charge, LinkBudget};

@@ -4,11 +4,12 @@
 //! the others dialled, which its listener hands over with [`Mesh::adopt`].
 
 use crate::{
-    Dial, Event, Host, Limits, Link, Sender, Task,
+    Dial, Event, FairQueue, Host, Limits, Link, Sender, Task,
     dial::{Chute, Delivery},
 };
 use bulkhead_primitives::{OperatorId, PublicKey, SecretKey};
 use bytes::Bytes;
+use futures::FutureExt;
 use parking_lot::{Mutex, RwLock};
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -41,17 +42,24 @@ struct Route {
     _task: Task,
 }
 
-/// What the other operators send. No peer can fill more than `queue_bytes` of it with each link.
-pub struct Inbox(mpsc::UnboundedReceiver<Delivery<OperatorId>>);
+/// What the other operators send. No peer can fill more than `queue_bytes` of it with each link, nor take more than
+/// its share of the reader's time while others wait: it is a [`FairQueue`].
+pub struct Inbox(FairQueue<OperatorId, Delivery<OperatorId>>);
 
 impl Inbox {
     /// `Connected` and `Disconnected` are about the link on which we send to that operator.
     /// Cancelling this loses nothing.
-    pub async fn recv(&mut self) -> (OperatorId, Event) {
-        match self.0.recv().await {
-            Some(delivery) => (delivery.from, delivery.event),
-            None => std::future::pending().await,
-        }
+    pub fn recv(&mut self) -> impl Future<Output = (OperatorId, Event)> {
+        self.0.recv().map(|delivery| (delivery.from, delivery.event))
+    }
+
+    pub fn try_recv(&mut self) -> Option<(OperatorId, Event)> {
+        self.0.try_recv().map(|delivery| (delivery.from, delivery.event))
+    }
+
+    /// See [`FairQueue::end_turn`].
+    pub fn end_turn(&mut self) {
+        self.0.end_turn();
     }
 }
 
@@ -62,7 +70,7 @@ impl Mesh {
         let (routes, adopted) = Default::default();
         let links =
             Links { host: host.clone(), key: key.clone(), limits, greeting, deliveries, routes, adopted };
-        (Self(Arc::new(links)), Inbox(inbox))
+        (Self(Arc::new(links)), Inbox(FairQueue::new(host, inbox, |delivery| delivery.from)))
     }
 
     /// Says where an operator is, from now on. Saying the same again changes nothing.

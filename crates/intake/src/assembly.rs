@@ -12,7 +12,7 @@ use bulkhead_protocol::{
     ledger::Ledger,
     seal::{HeldSeal, Hold, Seal},
 };
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Every signature in here has been checked.
 #[derive(Default)]
@@ -24,6 +24,8 @@ pub(crate) struct Assembly {
     /// Our own seal, as we last submitted it.
     submitted: Option<HeldSeal>,
     has_offered: bool,
+    /// Who has sent a hold with a bad signature. Each would cost us a whole check, and its sender nothing.
+    forgers: BTreeSet<OperatorId>,
 }
 
 impl Assembly {
@@ -42,8 +44,13 @@ impl Intake {
     pub(crate) fn take_hold(&mut self, from: OperatorId, hold: Signed<Hold>, ledger: &Ledger) {
         let is_needed = hold.statement.author == self.seat.me || !self.assembly.has_offered;
         let is_news = is_needed && hold.signer == from && self.is_new_hold(&hold, ledger);
-        if is_news && hold.verify(ledger.roster()) {
+        if !is_news || self.assembly.forgers.contains(&from) {
+            return;
+        }
+        if hold.verify(ledger.roster()) {
             self.add_hold(hold, ledger);
+        } else {
+            self.assembly.forgers.insert(from);
         }
     }
 

@@ -9,6 +9,7 @@
 
 use crate::{
     BookName, Commit, Intake, Message, RETRY_TICKS,
+    late::LateSheets,
     messages::Record,
     quota::{Allowance, Usage},
     store::{Places, Store},
@@ -145,7 +146,13 @@ impl Copy {
     }
 
     /// The next sheets to ask for, if it is time to.
-    fn missing(&mut self, is_urgent: bool, store: &Store, ticks: u64) -> Option<Vec<SheetId>> {
+    fn missing(
+        &mut self,
+        is_urgent: bool,
+        store: &Store,
+        late: &LateSheets,
+        ticks: u64,
+    ) -> Option<Vec<SheetId>> {
         let end = if is_urgent { self.ids.len() } else { self.overdue };
         let ids = self.ids.get(self.places.len()..end)?;
         let is_stuck = ids.first().is_some_and(|id| store.place(id).is_none());
@@ -153,7 +160,8 @@ impl Copy {
             return None;
         }
         self.asked_until = end;
-        Some(ids.iter().filter(|id| store.place(id).is_none()).take(FETCH_SHEETS).copied().collect())
+        let is_missing = |id: &&SheetId| store.place(id).is_none() && !late.contains(id);
+        Some(ids.iter().filter(is_missing).take(FETCH_SHEETS).copied().collect())
     }
 }
 
@@ -384,18 +392,24 @@ impl Intake {
         }
     }
 
+    pub(crate) fn catch_up_copies(&mut self, ledger: &Ledger) {
+        for copy in self.copies.books.values_mut() {
+            copy.catch_up(&self.store, Allowance::for_book(self.stalled_ticks), ledger);
+        }
+    }
+
     /// Moves every copy on, and asks for what it still lacks.
     pub(crate) fn complete_copies(&mut self, ledger: &Ledger) {
+        self.catch_up_copies(ledger);
         let (is_urgent, everyone) = (self.sealing.closed || self.recovery.is_some(), self.peers(ledger));
         let Copies { books, searches, peers } = &mut self.copies;
         let mut requests = Vec::new();
         for (&book, copy) in books {
-            copy.catch_up(&self.store, Allowance::for_book(self.stalled_ticks), ledger);
             let limit = copy.claimed.min(copy.places.len() + MAX_LEAD_IDS);
             if copy.ids.len() < limit && copy.page_retry.is_due(self.ticks) {
                 requests.push((book.author, Message::WantPage { book, start: copy.ids.len() as u32 }));
             }
-            let Some(ids) = copy.missing(is_urgent, &self.store, self.ticks) else { continue };
+            let Some(ids) = copy.missing(is_urgent, &self.store, &self.late, self.ticks) else { continue };
             if !is_urgent {
                 tracing::info!(path = "fetch-early", sheets = ids.len(), "no bidder has sent us these");
             }

@@ -23,6 +23,10 @@ pub(crate) struct LateSheets {
 }
 
 impl LateSheets {
+    pub fn contains(&self, id: &SheetId) -> bool {
+        self.sheets.contains_key(id)
+    }
+
     fn take(&mut self, id: &SheetId) -> Option<CheckedSheet> {
         work::charge(Work::Lookup, 1);
         self.sheets.remove(id)
@@ -33,7 +37,7 @@ impl Intake {
     /// Whether a sheet that gets no receipt now is worth checking.
     pub(crate) fn wants_late_sheet(&self, id: &SheetId) -> bool {
         let is_in_time = self.sealing.closed && self.sealing.counted.is_none();
-        is_in_time && !self.has(id) && !self.late.sheets.contains_key(id)
+        is_in_time && !self.has(id) && !self.late.contains(id)
     }
 
     pub(crate) fn keep_late_sheet(&mut self, sheet: CheckedSheet, ledger: &Ledger) {
@@ -43,22 +47,25 @@ impl Intake {
         }
     }
 
-    /// Moves the late sheets that a peer's book lists into the store, and so onto the disk before any hold.
-    pub(crate) fn take_in_late_sheets(&mut self) {
-        if self.late.sheets.is_empty() {
-            return;
+    /// Moves each copy on as far as the late sheets take it. They go into the store, and so onto the disk before any hold.
+    ///
+    /// This runs after every message, so it looks only at the next sheet that each copy lacks. A cheater's book may
+    /// list tens of thousands that do not exist.
+    pub(crate) fn take_in_late_sheets(&mut self, ledger: &Ledger) {
+        let mut taken = 0;
+        while !self.late.sheets.is_empty() {
+            self.catch_up_copies(ledger);
+            let found = self.copies.all().find_map(|copy| self.late.take(copy.ids.get(copy.places.len())?));
+            let Some(sheet) = found else { break };
+            self.keep(sheet);
+            taken += 1;
         }
-        let lacking = self.copies.all().flat_map(|copy| &copy.ids[copy.places.len()..]);
-        let listed: Vec<_> = lacking.filter_map(|id| self.late.take(id)).collect();
-        if !listed.is_empty() {
+        if taken > 0 {
             tracing::info!(
                 path = "late-sheet-wanted",
-                sheets = listed.len(),
+                sheets = taken,
                 "a peer's book has sheets that we got late"
             );
-        }
-        for sheet in listed {
-            self.keep(sheet);
         }
     }
 }

@@ -41,7 +41,7 @@ impl Meddler for Stopwatch {
             let close = deployment.schedule.close_of(window, deployment.program.form.stages);
             let mut waits = self.waits.lock();
             let longest = waits.entry(window).or_default();
-            *longest = insider.host.now().since(close).max(*longest);
+            *longest = insider.host.wall_clock().since(close).max(*longest);
         }
         vec![message]
     }

@@ -2,10 +2,12 @@
 
 use crate::epoch::Current;
 use bulkhead_primitives::{Committee, Digest, OperatorId, Roster};
+use bulkhead_protocol::ledger::price_bytes;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub const ENTRY_BYTES_MAX: usize = 1 << 20;
+/// A bound on a block's length and on its work at once, since each entry counts with its price.
 pub const BLOCK_BYTES_MAX: usize = 2 << 20;
 
 /// One leader's turn. Views count from 1, and a view makes one block or none. A consensus epoch counts on
@@ -50,9 +52,10 @@ impl Block {
     }
 }
 
-/// What an entry counts for against every limit. However tiny, it costs everyone a signature check.
+/// What an entry counts for in a block: its length, and the price of judging one of its kind. Voters work it out
+/// without the ledger, and vote for no block that is too heavy.
 pub(crate) fn weight(entry: &[u8]) -> usize {
-    entry.len() + 1024
+    entry.len() + price_bytes(entry)
 }
 
 /// Blocks that became final together: nearly always just one. Operators may group them differently.

@@ -1,7 +1,7 @@
 //! Entries that wait for a block.
 //!
 //! Each operator has an account of its own, with a limit on what may wait and on how fast it may be
-//! refilled, so a flood crowds out nobody and grows the log only slowly.
+//! refilled, and a share of each block. So a flood crowds out nobody, and grows the log only slowly.
 
 use crate::{BLOCK_BYTES_MAX, ENTRY_BYTES_MAX, Final, View, block::weight};
 use bulkhead_primitives::{Committee, Digest, Instant, OperatorId};
@@ -40,6 +40,49 @@ struct Waiting {
     pulses: u32,
 }
 
+/// A block that is being filled.
+struct Draft {
+    entries: Vec<Bytes>,
+    room: usize,
+    taken: BTreeSet<Digest>,
+}
+
+impl Draft {
+    fn add(&mut self, digest: Digest, entry: &Bytes) {
+        if weight(entry) <= self.room && self.taken.insert(digest) {
+            self.room -= weight(entry);
+            self.entries.push(entry.clone());
+        }
+    }
+
+    /// Adds the account's oldest entries, up to this weight. Gives the first one that was too heavy for what was left.
+    fn add_from<'a>(&mut self, account: &'a Account, share: usize) -> Option<&'a Waiting> {
+        let room_for_others = self.room.saturating_sub(share);
+        let mut left_out = None;
+        for waiting in &account.queue {
+            if self.taken.contains(&waiting.digest) {
+                continue;
+            }
+            let weight = weight(&waiting.entry);
+            if weight <= self.room - room_for_others {
+                self.add(waiting.digest, &waiting.entry);
+                continue;
+            }
+            left_out.get_or_insert(waiting);
+            // A seal must not wait behind its submitter's long motion.
+            if weight <= share {
+                break;
+            }
+        }
+        left_out
+    }
+}
+
+/// What an entry counts for in its account.
+fn footprint(entry: &[u8]) -> usize {
+    entry.len() + 1024
+}
+
 pub(crate) fn entry_digest(entry: &[u8]) -> Digest {
     Digest::of("log entry", &Bytes::copy_from_slice(entry))
 }
@@ -57,7 +100,7 @@ impl Pool {
     /// Takes an entry that its sender, whose log ends at `tip`, has not seen final. Returns false if the
     /// entry is over a limit.
     pub fn add(&mut self, from: OperatorId, tip: View, entry: Bytes, now: Instant) -> bool {
-        let (digest, weight) = (entry_digest(&entry), weight(&entry));
+        let (digest, weight) = (entry_digest(&entry), footprint(&entry));
         let account = &mut self.accounts[from.index()];
         let settled = self.settled.get(&digest).copied().unwrap_or(self.forgotten);
         if tip < settled || account.digests.contains(&digest) {
@@ -84,7 +127,7 @@ impl Pool {
                 let settled = digests.contains(&waiting.digest);
                 if settled {
                     held.remove(&waiting.digest);
-                    *bytes -= weight(&waiting.entry);
+                    *bytes -= footprint(&waiting.entry);
                 }
                 !settled
             });
@@ -108,30 +151,29 @@ impl Pool {
             .collect()
     }
 
-    /// A block's worth of entries that are not `taken`: one from each account in turn, starting with ours,
-    /// so that the largest entry gets in at the latest when its submitter leads.
+    /// A block's worth of entries that are not `taken`. Each account has an equal share of it.
+    ///
+    /// What is left goes to our own entries, and then to those that are too large for any share. So the largest entry
+    /// gets in at the latest when its submitter leads. It never goes to a peer's further entries: a flood would then
+    /// make every honest leader's block as dear as a cheater's.
     ///
     /// What was `offered` comes before all those, so that no entry of the same block can make it stale.
-    pub fn fill_block(&self, offered: Vec<Bytes>, mut taken: BTreeSet<Digest>) -> Vec<Bytes> {
-        let (mut entries, mut room) = (Vec::new(), BLOCK_BYTES_MAX);
+    pub fn fill_block(&self, offered: Vec<Bytes>, taken: BTreeSet<Digest>) -> Vec<Bytes> {
+        let mut draft = Draft { entries: Vec::new(), room: BLOCK_BYTES_MAX, taken };
         for entry in offered {
-            if weight(&entry) <= room && taken.insert(entry_digest(&entry)) {
-                room -= weight(&entry);
-                entries.push(entry);
-            }
+            draft.add(entry_digest(&entry), &entry);
         }
-        let longest = self.accounts.iter().map(|account| account.queue.len()).max().unwrap_or(0);
-        let in_turn = self.accounts.iter().cycle().skip(self.me.index()).take(self.accounts.len());
-        for rank in 0..longest {
-            for Waiting { digest, entry, .. } in in_turn.clone().filter_map(|account| account.queue.get(rank))
-            {
-                if weight(entry) <= room && taken.insert(*digest) {
-                    room -= weight(entry);
-                    entries.push(entry.clone());
-                }
-            }
+        let share = draft.room / self.accounts.len();
+        let mut oversized = Vec::new();
+        for account in self.accounts.iter().cycle().skip(self.me.index()).take(self.accounts.len()) {
+            let left_out = draft.add_from(account, share);
+            oversized.extend(left_out.filter(|waiting| weight(&waiting.entry) > share));
         }
-        entries
+        draft.add_from(&self.accounts[self.me.index()], draft.room);
+        for waiting in oversized {
+            draft.add(waiting.digest, &waiting.entry);
+        }
+        draft.entries
     }
 
     pub fn ours(&self) -> impl Iterator<Item = &Bytes> {
@@ -191,7 +233,7 @@ mod tests {
         let mut pool = Pool::new(Committee::Seven, ME);
         let junk = |index: u8| Bytes::from(vec![index; ENTRY_BYTES_MAX]);
         let taken = (0..100).filter(|&index| pool.add(FLOODER, 0, junk(index), Instant::default())).count();
-        assert_eq!(taken, ACCOUNT_BYTES_MAX / weight(&junk(0)));
+        assert_eq!(taken, ACCOUNT_BYTES_MAX / footprint(&junk(0)));
 
         let seal = Bytes::from_static(b"seal");
         assert!(pool.add(PEER, 0, seal.clone(), Instant::default()));
@@ -200,5 +242,29 @@ mod tests {
         pool.settle(&settled_at(1, (0..100).map(junk).collect()));
         assert!(!pool.add(FLOODER, 1, junk(200), Instant::default()), "only time refills an account");
         assert!(pool.add(FLOODER, 1, junk(200), Instant::LONG_AGO + std::time::Duration::from_secs(5)));
+    }
+
+    #[test]
+    fn two_entries_that_would_fill_a_block_do_not_keep_out_a_third_submitter() {
+        let mut pool = Pool::new(Committee::Seven, ME);
+        for cheater in [1, 2] {
+            let half = Bytes::from(vec![100 + cheater; BLOCK_BYTES_MAX / 2 - weight(&[100])]);
+            assert!(pool.add(OperatorId(cheater), 0, half, Instant::default()));
+        }
+        let seal = Bytes::from_static(b"seal");
+        pool.add(OperatorId(3), 0, seal.clone(), Instant::default());
+        let block = pool.fill_block(Vec::new(), BTreeSet::new());
+        assert!(block.contains(&seal));
+        assert_eq!(block.len(), 2, "one of the long entries still fits");
+    }
+
+    #[test]
+    fn a_flood_of_small_entries_gets_only_its_share_of_an_empty_block() {
+        let mut pool = Pool::new(Committee::Seven, ME);
+        for number in 0..10_000 {
+            pool.add(FLOODER, 0, format!("junk {number}").into(), Instant::default());
+        }
+        let block = pool.fill_block(Vec::new(), BTreeSet::new());
+        assert!(block.iter().map(|entry| weight(entry)).sum::<usize>() <= BLOCK_BYTES_MAX / 7);
     }
 }

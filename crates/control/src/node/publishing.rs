@@ -314,13 +314,17 @@ impl Node {
             let is_next = self.due(window.deployment).is_some_and(|(deployment, due)| {
                 due == window && published.shards.len() == usize::from(deployment.program.shards)
             });
-            if is_next
-                && tree(&published.shards).root() == shards
-                && published.head.verify(self.ledger.roster())
-            {
-                self.record(published).await?;
-                adopted = Some(window.deployment);
+            let Some(series) = self.series.get_mut(&window.deployment) else { continue };
+            if !is_next || series.forgers.contains(&from) {
+                continue;
             }
+            if !published.head.verify(self.ledger.roster()) || tree(&published.shards).root() != shards {
+                tracing::warn!(path = "certificate-forged", %from, "a peer has passed on a false certificate");
+                series.forgers.insert(from);
+                continue;
+            }
+            self.record(published).await?;
+            adopted = Some(window.deployment);
         }
         let Some(deployment) = adopted.and_then(|id| self.ledger.deployment(id)) else { return Ok(()) };
         if offered > 1 {

@@ -150,8 +150,14 @@ impl Node {
                 break;
             };
             self.recall(self.epoch.rules.vote_in(&proof, self.config.me));
+            let tip = self.chain.tip();
             self.chain.take(proof, &offered);
             self.deliver().await?;
+            // An honest peer's lots follow one another, so the rest are of no use either. A cheater's may be
+            // thousands of copies of one true certificate.
+            if self.chain.tip() == tip {
+                break;
+            }
             self.host.yield_now().await;
         }
         let tip = self.chain.tip();

@@ -5,12 +5,14 @@
 //! one, and all agree.
 
 mod deployment;
+mod price;
 mod quotas;
 mod succession;
 #[cfg(test)]
 mod tests;
 
 pub use deployment::{BACKLOG_ROUNDS, Deployment, OPEN_ROUNDS, REMEMBERED_ROUNDS, Stand};
+pub use price::price_bytes;
 pub use quotas::{Admission, Load};
 pub use succession::{Process, Succession, WORKER_SEATS_MAX};
 
@@ -169,9 +171,14 @@ impl Ledger {
 
     /// Takes the next entry of the log.
     pub fn apply(&mut self, entry: &Entry) -> Result<(), Rejection> {
-        self.allows(entry)?;
-        if !self.is_signed(entry) {
-            return Err(Rejection::Unsigned);
+        if let Entry::Motion(_) = entry {
+            // Judging a motion costs as much as the deployment is large, so only a quorum may make us do it.
+            self.require_signed(entry)?;
+            self.allows(entry)?;
+        } else {
+            // Judging any other entry costs less than one signature, and most that fail are honest repeats.
+            self.allows(entry)?;
+            self.require_signed(entry)?;
         }
         self.enact(entry);
         Ok(())
@@ -190,6 +197,10 @@ impl Ledger {
         if let Some(deployment) = self.state.deployments.get_mut(window.deployment as usize) {
             deployment.forget_before(window);
         }
+    }
+
+    fn require_signed(&self, entry: &Entry) -> Result<(), Rejection> {
+        if self.is_signed(entry) { Ok(()) } else { Err(Rejection::Unsigned) }
     }
 
     #[must_use]

@@ -5,7 +5,7 @@
 //! that process votes. A replaced one may still be running, but all that it signs names an epoch in which
 //! its successor signs nothing.
 
-use super::{Entry, Ledger, Rejection, is_next, require};
+use super::{Entry, Ledger, Rejection, is_next, price::Kind, require};
 use crate::{
     folder::{Folder, SeatClaim},
     incarnation::{Incarnation, Scope},
@@ -69,7 +69,9 @@ impl Succession {
 }
 
 fn announcements(entries: &[Bytes]) -> impl Iterator<Item = Signed<Incarnation>> {
-    entries.iter().filter_map(|bytes| match codec::decode(bytes) {
+    // Other entries may be a megabyte long, and are not worth decoding.
+    let incarnations = entries.iter().filter(|bytes| Kind::of(bytes) == Some(Kind::Incarnation));
+    incarnations.filter_map(|bytes| match codec::decode(bytes) {
         Ok(Entry::Incarnation(announcement)) if announcement.statement.scope == Scope::Control => {
             Some(announcement)
         }

@@ -63,6 +63,8 @@ async fn serve(gateway: &Arc<Gateway>, mut link: Link, welcome: Welcome) {
             },
             Err(codec::Malformed) => return,
         }
+        // A party's next request may always be there already, so it goes behind the other parties' tasks.
+        worker.host.yield_now().await;
     }
 }
 
@@ -165,7 +167,7 @@ async fn submit(gateway: &Arc<Gateway>, account: &Arc<Account>, link: &Sender, s
         match pile.map(|shard| (shard, worker.post(account.deployment, shard.index))) {
             Ok((shard, Some(post))) => {
                 if let Some(room) = account.room(sheets.iter().map(Sheet::weight_bytes).sum()).await {
-                    post.submit(account, shard.window, sheets, room).await;
+                    post.submit(account, shard.window, sheets, room);
                 }
             }
             Ok((shard, None)) => {

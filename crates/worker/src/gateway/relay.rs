@@ -96,17 +96,17 @@ pub async fn attend(gateway: &Gateway, mut link: Link) {
             link.sender.space_writes(gateway.siblings.spacing());
             account.add_outlet(Outlet::Sibling(link.sender.clone()));
             account.charge_request(&frame);
-            serve(gateway, &account, request).await;
+            serve(gateway, &account, request);
         }
     }
 }
 
-async fn serve(gateway: &Gateway, account: &Arc<Account>, request: Request) {
+fn serve(gateway: &Gateway, account: &Arc<Account>, request: Request) {
     let Some(shard) = shard_of(&request) else { return };
     match (gateway.worker.post(account.deployment, shard.index), request) {
         (Some(post), Request::Submit(sheets)) => {
             match account.try_room(sheets.iter().map(Sheet::weight_bytes).sum()) {
-                Some(room) => post.submit(account, shard.window, sheets, room).await,
+                Some(room) => post.submit(account, shard.window, sheets, room),
                 None => gateway.worker.refuse(account, &sheets, Refusal::NotReady),
             }
         }

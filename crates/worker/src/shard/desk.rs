@@ -11,7 +11,7 @@ use crate::{
     view::View,
     wire::Note,
 };
-use bulkhead_host::{DiskError, Journal, Rng};
+use bulkhead_host::{DiskError, FairQueue, Journal, Rng};
 use bulkhead_intake::{AgreedSet, Commit, Effect, Intake, Message, Seat, Start};
 use bulkhead_primitives::{OperatorId, Party};
 use bulkhead_protocol::{
@@ -31,7 +31,7 @@ const MAIL_AT_ONCE: usize = 64;
 
 pub enum Mail {
     Sheets(Arc<Account>, Vec<InspectedSheet>, Room),
-    MySheets(Arc<Account>, Option<SheetId>),
+    MySheets(Arc<Account>, Option<SheetId>, Room),
     Peer(OperatorId, Message, Room),
     /// The journal that a sibling kept of this window, before the shard moved here, and its grace period.
     Inherit(Vec<Bytes>, Option<Duration>),
@@ -39,10 +39,28 @@ pub enum Mail {
     Close,
     /// The clock has reached the window's close.
     Due,
-    /// The window's record is stored, so its journal can go.
     /// How much of the pool is ready.
     Prepared(u8),
+    /// The window's record is stored, so its journal can go.
     Finish,
+}
+
+/// Each of these has an equal share of the desk's time.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Sender {
+    Own,
+    Peer(OperatorId),
+    Bidder(Party),
+}
+
+impl Mail {
+    fn sender(&self) -> Sender {
+        match self {
+            Self::Sheets(account, ..) | Self::MySheets(account, ..) => Sender::Bidder(account.party),
+            Self::Peer(operator, ..) => Sender::Peer(*operator),
+            _ => Sender::Own,
+        }
+    }
 }
 
 /// What the desk has passed on for clearing. It stays, since a window may have to be cleared again.
@@ -76,10 +94,11 @@ pub async fn run(
     seat: Seat,
     start: Start,
     (journal, records): (Journal, Vec<Bytes>),
-    mut mail: mpsc::Receiver<Mail>,
+    mail: mpsc::UnboundedReceiver<Mail>,
 ) -> Result<(), Error> {
     let worker = live.post.worker.clone();
     let mut clerk = Clerk::open(live, seat, start, records).await?;
+    let mut mail = FairQueue::new(&worker.host, mail, Mail::sender);
     let mut pen = Pen::Idle(journal);
     let mut tick_period = clerk.intake.pace().tick();
     let mut tick = worker.host.sleep(tick_period);
@@ -121,12 +140,14 @@ pub async fn run(
                 clerk.hand_over_sheets();
             }
             checked = clerk.checks.next() => clerk.accept(checked.good, checked.forged),
-            Some(first) = mail.recv() => {
-                let more = std::iter::from_fn(|| mail.try_recv().ok()).take(MAIL_AT_ONCE);
-                let letters: Vec<_> = std::iter::once(first).chain(more).collect();
+            first = mail.recv() => {
                 // A sheet may have been inspected against a later ledger than ours.
                 clerk.look_at_ledger();
-                letters.into_iter().for_each(|letter| clerk.read(letter));
+                clerk.read(first);
+                for _ in 0..MAIL_AT_ONCE {
+                    let Some(letter) = mail.more() else { break };
+                    clerk.read(letter);
+                }
             }
         }
     }
@@ -168,7 +189,7 @@ impl Clerk {
                 self.checks.queue(account.party, self.intake.offer(sheets, ledger), room);
                 self.accounts.entry(account.party).or_insert(account);
             }
-            Mail::MySheets(account, after) if !self.intake.is_recovering() => {
+            Mail::MySheets(account, after, _room) if !self.intake.is_recovering() => {
                 account.charge(8 * self.intake.sheets().len());
                 let own = self.intake.sheets().iter().filter(|sheet| sheet.header.party == account.party);
                 let shard = self.live.post.shard(self.live.window);

@@ -96,7 +96,7 @@ impl Post {
         );
         // Where the sibling has no journal it promised nothing, or the window is published.
         for (window, mailbox) in self.live.read(Clone::clone) {
-            mailbox.desk.send(Mail::Inherit(estate.remove(&window).unwrap_or_default(), grace)).await.ok();
+            mailbox.desk.send(Mail::Inherit(estate.remove(&window).unwrap_or_default(), grace)).ok();
         }
         let mut now = self.need.lock();
         if *now == need {

@@ -2,6 +2,7 @@
 //!
 //! Their notes share the desk with the bidders' sheets. So each has an allowance, and only so much room in the
 //! desks' mail. A note beyond either is dropped: an honest peer stays far below them, and sends again anyway.
+//! Nothing here waits for a desk, and both the inbox and the desks share their time evenly among the senders.
 
 use super::{Post, desk::Mail, librarian::Query};
 use crate::{
@@ -60,7 +61,7 @@ pub async fn sort_notes(post: Arc<Post>, mut inbox: Inbox) {
                 if let Some(mailbox) = post.mailbox(window)
                     && let Ok(room) = room.clone().try_acquire_many_owned(cost_bytes as u32)
                 {
-                    mailbox.desk.send(Mail::Peer(from, message, room.into())).await.ok();
+                    mailbox.desk.send(Mail::Peer(from, message, room.into())).ok();
                 }
             }
             Ok(Note::Vote(vote)) => {

@@ -87,7 +87,7 @@ pub async fn fill(clearing: &Clearing, host: Host, computation: &Computation, ar
             want(&wanted);
             let percent = computation.prepared_percent(&forecast.for_all_bids());
             // If the desk has no room for this, it is told at the next review.
-            if percent != prepared_percent && live.mailbox.desk.try_send(Mail::Prepared(percent)).is_ok() {
+            if percent != prepared_percent && live.mailbox.desk.send(Mail::Prepared(percent)).is_ok() {
                 prepared_percent = percent;
             }
             // The allocator has kept what the last round used.

@@ -33,7 +33,6 @@ use parking_lot::Mutex;
 use std::{convert::Infallible, future::pending, sync::Arc, time::Duration};
 use tokio::sync::{mpsc, oneshot};
 
-const MAIL_MAX: usize = 1024;
 const RETRY: Duration = Duration::from_millis(250);
 /// How long after a window's publication we go on computing it alone, before also asking for its record.
 const PATIENCE: Duration = Duration::from_millis(500);
@@ -42,7 +41,8 @@ pub const LULL: Duration = Duration::from_millis(300);
 
 /// Where a live window's messages go.
 pub struct Mailbox {
-    pub desk: mpsc::Sender<Mail>,
+    /// Whatever a bidder or a peer sends comes with some of its own room, so nobody waits for another's.
+    pub desk: mpsc::UnboundedSender<Mail>,
     pub handover: Latest<Handover>,
     /// Under the latest circuits, once we have the window's seeds.
     pub computation: Mutex<Option<Arc<Computation>>>,
@@ -80,7 +80,7 @@ impl Votes {
 }
 
 pub fn open(post: &Arc<Post>, window: Window, life: Life, start: Start) -> Task {
-    let (desk, mail) = mpsc::channel(MAIL_MAX);
+    let (desk, mail) = mpsc::unbounded_channel();
     let mailbox = Arc::new(Mailbox {
         desk,
         handover: Latest::default(),
@@ -104,7 +104,12 @@ pub struct Live {
 }
 
 impl Live {
-    async fn see_through(self, life: Life, start: Start, mail: mpsc::Receiver<Mail>) -> Result<(), Error> {
+    async fn see_through(
+        self,
+        life: Life,
+        start: Start,
+        mail: mpsc::UnboundedReceiver<Mail>,
+    ) -> Result<(), Error> {
         let (post, worker, shard) = (&self.post, &self.post.worker, self.post.shard(self.window));
         let journal = worker.host.open_journal(&intake_journal(shard)).await?;
         let seat = Seat { shard, me: worker.me, key: worker.key.clone(), life };
@@ -122,7 +127,7 @@ impl Live {
         post.archive.store(record).await?;
         attempts.forget().await?;
         self.mailbox.progress.update(|progress| progress.recovered = true);
-        self.mailbox.desk.send(Mail::Finish).await.ok();
+        self.mailbox.desk.send(Mail::Finish).ok();
         desk.await;
         post.live.update(|live| live.remove(&self.window));
         Ok(())
@@ -137,7 +142,7 @@ impl Live {
             never = self.follow_clock() => match never {},
         }
         self.backlog_is_short().await;
-        self.mailbox.desk.send(Mail::Close).await.ok();
+        self.mailbox.desk.send(Mail::Close).ok();
     }
 
     /// Wakes the desk when the close comes, and again whenever the log has moved it. The intake then decides.
@@ -156,7 +161,7 @@ impl Live {
             let wake_desk = async {
                 worker.host.sleep_until_wall_clock(close).await;
                 self.backlog_is_short().await;
-                self.mailbox.desk.send(Mail::Due).await.ok();
+                self.mailbox.desk.send(Mail::Due).ok();
                 pending().await
             };
             tokio::select! {

@@ -18,7 +18,7 @@ use bytes::Bytes;
 /// A pool takes no entry twice, so each must differ from all before it.
 pub fn dearest(insider: &Insider, window: Window, kind: u64) -> Option<Vec<Bytes>> {
     let ledger = insider.ledger.as_ref()?;
-    let first_serial = insider.host.now().unix_micros;
+    let first_serial = insider.host.wall_clock().unix_micros;
     let mut entry = match kind {
         0 => unsigned_listing(ledger, Vec::new())?,
         1 => forged_epoch(insider, ledger),

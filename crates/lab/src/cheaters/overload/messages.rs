@@ -158,7 +158,7 @@ pub fn for_notes(insider: &Insider, seen: &Seen, aim: Aim) -> Option<Vec<Bytes>>
         _ => Message::Note(Note::WantPiece(Window::first(shard.window.deployment), 0)),
     };
     // Beside each kind goes a book of sheets that nobody will ever get, which the peer keeps looking for.
-    let start = PHANTOM_SHEETS / 8 * (insider.host.now().unix_micros / 200_000 % 2) as u32;
+    let start = PHANTOM_SHEETS / 8 * (insider.host.wall_clock().unix_micros / 200_000 % 2) as u32;
     let ids = vec![Digest::ZERO; PHANTOM_SHEETS as usize / 8];
     let mut frames = vec![note(Intake::Page { book: ours, start, ids, sheets: PHANTOM_SHEETS }).encode()];
     frames.extend(copies(&message, NOTES_A_VOLLEY / 2));

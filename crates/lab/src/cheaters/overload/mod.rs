@@ -129,7 +129,7 @@ impl Overload {
         }
         let window = *window;
         let close = deployment.close_of(window);
-        if close != Time::NEVER && insider.host.now() + LEAD < close {
+        if close != Time::NEVER && insider.host.wall_clock() + LEAD < close {
             self.entries.clear();
             for target in &self.targets {
                 target.volley.lock().clear();

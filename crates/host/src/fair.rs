@@ -1,0 +1,135 @@
+//! A queue that shares its reader's time evenly among its senders: start-time fair queueing (Goyal, Vin and Cheng, 1996).
+//!
+//! Taking turns by the message is not enough, since a cheater chooses messages that cost a thousand times what an
+//! honest one does. So each sender is charged the time from when its message is handed out until the reader asks for
+//! the next, and whoever has had the least goes first. That needs no list of prices, and so covers work that nobody
+//! thought of. A sender that was idle waits for about one message of each busy sender, however long their queues are.
+//!
+//! The queue drops nothing and limits no length. Whoever sends into it gives each sender only so much room.
+
+use crate::Host;
+use bulkhead_primitives::Instant;
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+use tokio::sync::mpsc;
+
+/// The reader may stand still in an honest sender's turn, for its disk or because the process is paused.
+const CHARGE_MAX: Duration = Duration::from_millis(10);
+/// After this much work the reader lets other tasks run.
+const SLICE: Duration = Duration::from_millis(1);
+
+pub struct FairQueue<Sender, Item> {
+    host: Host,
+    arrivals: mpsc::UnboundedReceiver<Item>,
+    sender_of: fn(&Item) -> Sender,
+    lanes: BTreeMap<Sender, Lane<Item>>,
+    /// The senders that wait for a turn: by their virtual time, and then in the order that they came.
+    waiting: BTreeMap<(Duration, u64), Sender>,
+    tickets_issued: u64,
+    /// The virtual time of the latest turn. A sender that was idle starts from here, so it cannot save time up.
+    virtual_now: Duration,
+    /// Whose item the reader is working on, and since when.
+    turn: Option<(Sender, Instant)>,
+    worked_since_yield: Duration,
+}
+
+struct Lane<Item> {
+    items: VecDeque<Item>,
+    virtual_time: Duration,
+}
+
+impl<Sender: Ord + Copy, Item> FairQueue<Sender, Item> {
+    /// Senders must be few, since none is ever forgotten. Each one's items keep their order.
+    pub fn new(host: &Host, arrivals: mpsc::UnboundedReceiver<Item>, sender_of: fn(&Item) -> Sender) -> Self {
+        Self {
+            host: host.clone(),
+            arrivals,
+            sender_of,
+            lanes: BTreeMap::new(),
+            waiting: BTreeMap::new(),
+            tickets_issued: 0,
+            virtual_now: Duration::ZERO,
+            turn: None,
+            worked_since_yield: Duration::ZERO,
+        }
+    }
+
+    /// The next item. Cancelling this loses nothing.
+    ///
+    /// The last turn ends with this call and not with its first poll, which a `select!` may put off for other work.
+    pub fn recv(&mut self) -> impl Future<Output = Item> {
+        self.end_turn();
+        async move {
+            if self.worked_since_yield >= SLICE {
+                self.worked_since_yield = Duration::ZERO;
+                tokio::task::yield_now().await;
+            }
+            loop {
+                if let Some(item) = self.try_recv() {
+                    return item;
+                }
+                match self.arrivals.recv().await {
+                    Some(item) => self.enqueue(item),
+                    None => std::future::pending().await,
+                }
+            }
+        }
+    }
+
+    pub fn try_recv(&mut self) -> Option<Item> {
+        self.end_turn();
+        for _ in 0..self.arrivals.len() {
+            let Ok(item) = self.arrivals.try_recv() else { break };
+            self.enqueue(item);
+        }
+        self.begin_turn()
+    }
+
+    /// One more item that had arrived by the last [`Self::recv`], unless the reader has had its slice of time.
+    pub fn more(&mut self) -> Option<Item> {
+        let (sender, since) = self.turn?;
+        let has_more =
+            !self.waiting.is_empty() || self.lanes.get(&sender).is_some_and(|lane| !lane.items.is_empty());
+        let worked = self.worked_since_yield + self.host.now().since(since);
+        if !has_more || worked >= SLICE {
+            return None;
+        }
+        self.end_turn();
+        self.begin_turn()
+    }
+
+    /// Says that the reader is done with the last item. Asking for the next says so too.
+    pub fn end_turn(&mut self) {
+        let Some((sender, since)) = self.turn.take() else { return };
+        let Some(lane) = self.lanes.get_mut(&sender) else { return };
+        let worked = self.host.now().since(since);
+        self.worked_since_yield += worked;
+        lane.virtual_time += worked.min(CHARGE_MAX);
+        if !lane.items.is_empty() {
+            self.tickets_issued += 1;
+            self.waiting.insert((lane.virtual_time, self.tickets_issued), sender);
+        }
+    }
+
+    /// Only between turns.
+    fn enqueue(&mut self, item: Item) {
+        let sender = (self.sender_of)(&item);
+        let lane =
+            self.lanes.entry(sender).or_insert(Lane { items: VecDeque::new(), virtual_time: Duration::ZERO });
+        if lane.items.is_empty() {
+            lane.virtual_time = lane.virtual_time.max(self.virtual_now);
+            self.tickets_issued += 1;
+            self.waiting.insert((lane.virtual_time, self.tickets_issued), sender);
+        }
+        lane.items.push_back(item);
+    }
+
+    fn begin_turn(&mut self) -> Option<Item> {
+        let ((virtual_time, _), sender) = self.waiting.pop_first()?;
+        self.virtual_now = virtual_time;
+        self.turn = Some((sender, self.host.now()));
+        self.lanes.get_mut(&sender)?.items.pop_front()
+    }
+}
