@@ -23,7 +23,7 @@ pub(crate) struct Assembly {
     holds: Vec<Signed<Hold>>,
     /// Our own seal, as we last submitted it.
     submitted: Option<HeldSeal>,
-    has_offered: bool,
+    pub has_offered: bool,
     /// Who has sent a hold with a bad signature. Each would cost us a whole check, and its sender nothing.
     forgers: BTreeSet<OperatorId>,
 }
@@ -42,8 +42,7 @@ impl Assembly {
 impl Intake {
     /// A third party's hold can overtake the seal that it is for, so we keep it without knowing that seal.
     pub(crate) fn take_hold(&mut self, from: OperatorId, hold: Signed<Hold>, ledger: &Ledger) {
-        let is_needed = hold.statement.author == self.seat.me || !self.assembly.has_offered;
-        let is_news = is_needed && hold.signer == from && self.is_new_hold(&hold, ledger);
+        let is_news = !self.is_fixed(ledger) && hold.signer == from && self.is_new_hold(&hold, ledger);
         if !is_news || self.assembly.forgers.contains(&from) {
             return;
         }
@@ -94,13 +93,22 @@ impl Intake {
 
     /// Takes the holds that have stood longest. A cheater can void its own by restarting before the log has
     /// ordered the seal, but its next one then comes after the honest ones.
-    fn held_seal(&self, author: OperatorId, ledger: &Ledger) -> Option<HeldSeal> {
+    fn held_seal(
+        &self,
+        author: OperatorId,
+        may_sign: impl Fn(OperatorId) -> bool,
+        ledger: &Ledger,
+    ) -> Option<HeldSeal> {
+        if !may_sign(author) {
+            return None;
+        }
         let seal = self.assembly.seals.get(&author)?;
         let needed = ledger.roster().committee().quorum() - 1;
         let is_for_seal = |hold: &&Signed<Hold>| {
             hold.statement.author == author
                 && hold.statement.seal == seal.statement
                 && self.is_current(hold, ledger)
+                && may_sign(hold.signer)
         };
         let mut holds: Vec<_> = self.assembly.holds.iter().filter(is_for_seal).take(needed).collect();
         if holds.len() < needed {
@@ -121,7 +129,7 @@ impl Intake {
     /// As soon as it is held, and again as soon as a void hold has been replaced.
     fn submit_own_seal(&mut self, ledger: &Ledger) {
         if self.is_seal_wanted(ledger)
-            && let Some(held) = self.held_seal(self.seat.me, ledger)
+            && let Some(held) = self.held_seal(self.seat.me, |_| true, ledger)
             && self.assembly.submitted.as_ref() != Some(&held)
         {
             self.assembly.submitted = Some(held.clone());
@@ -131,18 +139,26 @@ impl Intake {
 
     /// Once, when we have enough to fix the shard. Fewer would only use up the leader's turn.
     fn offer_seals(&mut self, ledger: &Ledger) {
-        if self.assembly.has_offered {
-            return;
+        if !self.assembly.has_offered
+            && let Some(held) = self.lacking_seals(|_| true, ledger)
+        {
+            self.assembly.has_offered = true;
+            self.effects.push(Effect::ToLeader(held));
         }
+    }
+
+    /// Seals that the ledger would take now and that would fix the shard, if we have enough from these signers.
+    pub(crate) fn lacking_seals(
+        &self,
+        may_sign: impl Fn(OperatorId) -> bool,
+        ledger: &Ledger,
+    ) -> Option<Vec<HeldSeal>> {
         let logged = ledger.seals(self.seat.shard);
         let lacking = ledger.roster().committee().quorum() - logged.len();
         let is_wanted = |author: &OperatorId| logged.iter().all(|seal| seal.signer != *author);
         let authors = self.assembly.seals.keys().copied().filter(is_wanted);
         let held: Vec<_> =
-            authors.filter_map(|author| self.held_seal(author, ledger)).take(lacking).collect();
-        if held.len() == lacking {
-            self.assembly.has_offered = true;
-            self.effects.push(Effect::ToLeader(held));
-        }
+            authors.filter_map(|author| self.held_seal(author, &may_sign, ledger)).take(lacking).collect();
+        (held.len() == lacking).then_some(held)
     }
 }

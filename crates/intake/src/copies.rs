@@ -9,7 +9,6 @@
 
 use crate::{
     BookName, Commit, Intake, Message, RETRY_TICKS,
-    late::LateSheets,
     messages::Record,
     quota::{Allowance, Usage},
     store::{Places, Store},
@@ -18,10 +17,10 @@ use bulkhead_primitives::OperatorId;
 use bulkhead_protocol::{
     ledger::Ledger,
     seal::Extent,
-    sheet::{InspectedSheet, Sheet, SheetId},
+    sheet::{CheckedSheet, InspectedSheet, Sheet, SheetId},
 };
 use rand_core::CryptoRng;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 const PAGE_IDS: usize = 8192;
 /// How far a list may run ahead of the sheets that we have for it.
@@ -146,13 +145,7 @@ impl Copy {
     }
 
     /// The next sheets to ask for, if it is time to.
-    fn missing(
-        &mut self,
-        is_urgent: bool,
-        store: &Store,
-        late: &LateSheets,
-        ticks: u64,
-    ) -> Option<Vec<SheetId>> {
+    fn missing(&mut self, is_urgent: bool, store: &Store, ticks: u64) -> Option<Vec<SheetId>> {
         let end = if is_urgent { self.ids.len() } else { self.overdue };
         let ids = self.ids.get(self.places.len()..end)?;
         let is_stuck = ids.first().is_some_and(|id| store.place(id).is_none());
@@ -160,8 +153,7 @@ impl Copy {
             return None;
         }
         self.asked_until = end;
-        let is_missing = |id: &&SheetId| store.place(id).is_none() && !late.contains(id);
-        Some(ids.iter().filter(is_missing).take(FETCH_SHEETS).copied().collect())
+        Some(ids.iter().filter(|id| store.place(id).is_none()).take(FETCH_SHEETS).copied().collect())
     }
 }
 
@@ -404,12 +396,16 @@ impl Intake {
         let (is_urgent, everyone) = (self.sealing.closed || self.recovery.is_some(), self.peers(ledger));
         let Copies { books, searches, peers } = &mut self.copies;
         let mut requests = Vec::new();
+        let mut late_sheets = Vec::new();
         for (&book, copy) in books {
             let limit = copy.claimed.min(copy.places.len() + MAX_LEAD_IDS);
             if copy.ids.len() < limit && copy.page_retry.is_due(self.ticks) {
                 requests.push((book.author, Message::WantPage { book, start: copy.ids.len() as u32 }));
             }
-            let Some(ids) = copy.missing(is_urgent, &self.store, &self.late, self.ticks) else { continue };
+            let Some(mut ids) = copy.missing(is_urgent, &self.store, self.ticks) else { continue };
+            late_sheets.extend(ids.iter().filter_map(|id| self.late.take(id)));
+            let taken: BTreeSet<SheetId> = late_sheets.iter().map(CheckedSheet::id).collect();
+            ids.retain(|id| !taken.contains(id));
             if !is_urgent {
                 tracing::info!(path = "fetch-early", sheets = ids.len(), "no bidder has sent us these");
             }
@@ -428,6 +424,9 @@ impl Intake {
                     requests.push((source, Message::WantPage { book, start: list.len() as u32 }));
                 }
             }
+        }
+        for sheet in late_sheets {
+            self.keep(sheet);
         }
         requests.into_iter().for_each(|(to, request)| self.send(to, request));
     }

@@ -23,11 +23,7 @@ pub(crate) struct LateSheets {
 }
 
 impl LateSheets {
-    pub fn contains(&self, id: &SheetId) -> bool {
-        self.sheets.contains_key(id)
-    }
-
-    fn take(&mut self, id: &SheetId) -> Option<CheckedSheet> {
+    pub fn take(&mut self, id: &SheetId) -> Option<CheckedSheet> {
         work::charge(Work::Lookup, 1);
         self.sheets.remove(id)
     }
@@ -37,7 +33,7 @@ impl Intake {
     /// Whether a sheet that gets no receipt now is worth checking.
     pub(crate) fn wants_late_sheet(&self, id: &SheetId) -> bool {
         let is_in_time = self.sealing.closed && self.sealing.counted.is_none();
-        is_in_time && !self.has(id) && !self.late.contains(id)
+        is_in_time && !self.has(id) && !self.late.sheets.contains_key(id)
     }
 
     pub(crate) fn keep_late_sheet(&mut self, sheet: CheckedSheet, ledger: &Ledger) {
@@ -50,7 +46,7 @@ impl Intake {
     /// Moves each copy on as far as the late sheets take it. They go into the store, and so onto the disk before any hold.
     ///
     /// This runs after every message, so it looks only at the next sheet that each copy lacks. A cheater's book may
-    /// list tens of thousands that do not exist.
+    /// list tens of thousands that do not exist. Late sheets further on are taken when we ask for the rest.
     pub(crate) fn take_in_late_sheets(&mut self, ledger: &Ledger) {
         let mut taken = 0;
         while !self.late.sheets.is_empty() {

@@ -90,6 +90,7 @@ impl Intake {
             ..Sealing::default()
         };
         self.assembly = Default::default();
+        self.cutoff = Default::default();
     }
 
     /// Sets what our seal will say of the pool, if it has not been signed yet.
@@ -107,17 +108,14 @@ impl Intake {
         if seal.shard != self.seat.shard || seal.life != book.life || seal.moves != self.sealing.moves {
             return;
         }
-        match self.sealing.claims.get(&from).filter(|claim| claim.seal.life == seal.life) {
-            Some(Claim { answer: Answer::Held(hold), .. }) => self.send_hold(from, hold.clone()),
-            Some(_) => {}
-            None => {
-                self.copies.expect(book, seal.book.sheets);
-                self.sealing.claims.insert(from, Claim { seal, answer: Answer::NotYet });
-                // The link vouches for the claim. The signature matters only if we are to pass the seal on.
-                if signed.signer == from && signed.verify(ledger.roster()) {
-                    self.assembly.add_seal(signed);
-                }
-            }
+        if self.sealing.claims.get(&from).is_some_and(|claim| claim.seal.life == seal.life) {
+            return;
+        }
+        self.copies.expect(book, seal.book.sheets);
+        self.sealing.claims.insert(from, Claim { seal, answer: Answer::NotYet });
+        // The link vouches for the claim. The signature matters only if we are to pass the seal on.
+        if signed.signer == from && signed.verify(ledger.roster()) {
+            self.assembly.add_seal(signed);
         }
     }
 
@@ -140,7 +138,13 @@ impl Intake {
             self.announce_book(ledger);
             self.press_seal(ledger);
         }
-        self.peers(ledger).for_each(|author| self.try_to_hold(author, ledger));
+        // We have all the seals that the shard needs, and have had for a while. A further one may hide a late bid.
+        if self.sufficient_seals(ledger).is_some() {
+            return;
+        }
+        for author in self.peers(ledger) {
+            self.try_to_hold(author, ledger);
+        }
     }
 
     fn try_to_hold(&mut self, author: OperatorId, ledger: &Ledger) {
@@ -160,13 +164,25 @@ impl Intake {
         let hold = Hold { author, seal: *seal, life: self.seat.life };
         let hold = Signed::new(hold, ledger.roster(), self.seat.me, &self.seat.key);
         *answer = Answer::Held(hold.clone());
+        self.broadcast_hold(&hold, ledger);
+    }
+
+    fn broadcast_hold(&mut self, hold: &Signed<Hold>, ledger: &Ledger) {
         for peer in self.peers(ledger) {
-            self.send_hold(peer, hold.clone());
+            self.next_commit.effects.push(Effect::ToPeer(peer, Message::Held(hold.clone())));
         }
     }
 
-    fn send_hold(&mut self, to: OperatorId, hold: Signed<Hold>) {
-        self.next_commit.effects.push(Effect::ToPeer(to, Message::Held(hold)));
+    /// Everyone needs every hold, and not only its seal's author: see `cutoff.rs`.
+    pub(crate) fn repeat_holds(&mut self, ledger: &Ledger) {
+        if self.is_fixed(ledger) {
+            return;
+        }
+        for author in self.peers(ledger) {
+            if let Some(Claim { answer: Answer::Held(hold), .. }) = self.sealing.claims.get(&author) {
+                self.broadcast_hold(&hold.clone(), ledger);
+            }
+        }
     }
 
     /// Pushes our seal towards the log, for as long as it is wanted there.

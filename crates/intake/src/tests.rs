@@ -34,6 +34,8 @@ struct Bench {
     refusals: BTreeMap<SheetId, Refusal>,
     random: StdRng,
     loss: f64,
+    /// Whose seals the log takes when they submit them.
+    log_takes_from: Vec<usize>,
 }
 
 fn open(operator: usize, start: Start, disk: &[Bytes], ledger: &Ledger) -> Intake {
@@ -65,6 +67,7 @@ impl Bench {
             refusals: BTreeMap::new(),
             random: StdRng::seed_from_u64(seed),
             loss: 0.0,
+            log_takes_from: (0..7).collect(),
         }
     }
 
@@ -126,6 +129,7 @@ impl Bench {
                 Effect::ToBidder(_, Reply::Refused { sheets, reason }) => {
                     self.refusals.extend(sheets.into_iter().map(|id| (id, reason)));
                 }
+                Effect::ToLog(_) if !self.log_takes_from.contains(&operator) => {}
                 Effect::ToLog(seal) => self.log(&Entry::Seal(seal)),
                 Effect::ToLeader(seals) => self.offers.push((OperatorId(operator as u8), seals)),
                 Effect::MoveClose(wanted) => self.log(&Entry::MoveClose(wanted)),
@@ -505,6 +509,7 @@ fn holders_still_have_a_book_after_a_power_cut_that_its_author_does_not_survive(
 mod old_disks;
 mod over_quota;
 mod shortcuts;
+mod stalled_log;
 
 /// Otherwise an honest operator that was cut off would take late bids, and vouch for those that cheaters took.
 #[test]

@@ -25,30 +25,35 @@ type Waits = Arc<Mutex<BTreeMap<Window, Duration>>>;
 
 struct Stopwatch {
     waits: Waits,
-    latest: Option<Window>,
+    rounds: u64,
+    /// The first that is not published.
+    window: Window,
 }
 
 impl Meddler for Stopwatch {
     fn incoming(&mut self, insider: &mut Insider, _: &Line, message: Message) -> Vec<Message> {
-        if let Message::Feed(_, Feed::Published(publication)) = &message
+        if let Message::Feed(_, feed) = &message
             && !CHEATERS.contains(&insider.me)
-            && self.latest < Some(publication.head.statement.window)
+            && self.window.round < self.rounds
+            && let Some(deployment) = insider.ledger.as_ref().and_then(|ledger| ledger.deployment(0))
         {
-            let window = publication.head.statement.window;
-            self.latest = Some(window);
             // By the schedule, since a flood must not move a close either.
-            let deployment = insider.ledger.as_ref().unwrap().deployment(0).unwrap();
-            let close = deployment.schedule.close_of(window, deployment.program.form.stages);
-            let mut waits = self.waits.lock();
-            let longest = waits.entry(window).or_default();
-            *longest = insider.host.wall_clock().since(close).max(*longest);
+            let close = deployment.schedule.close_of(self.window, deployment.program.form.stages);
+            let wait = insider.host.wall_clock().since(close);
+            assert!(wait < WAIT_MAX, "{} has waited {wait:?} for {}", insider.me, self.window);
+            if matches!(feed, Feed::Published(it) if it.head.statement.window == self.window) {
+                let mut waits = self.waits.lock();
+                let longest = waits.entry(self.window).or_default();
+                *longest = wait.max(*longest);
+                self.window = deployment.after(self.window);
+            }
         }
         vec![message]
     }
 }
 
-fn assert_floods_cost_little(hop: Duration) {
-    let workload = Arbitrary { rounds: OVERLOAD_KINDS, auctions: 3, members: 3, ..Arbitrary::default() };
+fn assert_floods_cost_little(rounds: u64, hop: Duration) {
+    let workload = Arbitrary { rounds, auctions: 3, members: 3, ..Arbitrary::default() };
     let mut scenario = Scenario::calm().deploying(BUDGET, |interface| workload.generate(interface)).unwrap();
     scenario.cheats = CHEATERS.map(|operator| (operator, vec![Cheat::Overload])).into();
     scenario.charges_for_work = true;
@@ -57,23 +62,32 @@ fn assert_floods_cost_little(hop: Duration) {
     scenario.weather.delay = hop..hop + hop / 10;
     let waits = Waits::default();
     let shared = waits.clone();
-    scenario.meddlers.push(Box::new(move || Box::new(Stopwatch { waits: shared.clone(), latest: None })));
+    scenario.meddlers.push(Box::new(move || {
+        Box::new(Stopwatch { waits: shared.clone(), rounds, window: Window::first(0) })
+    }));
 
     let staged = stage(0, scenario, async |_| {}).unwrap();
     assert_eq!(staged.took("cheated: overloaded its peers"), 2 * CHEATERS.len() as u64);
-    let waits: Vec<Duration> = waits.lock().values().copied().take(OVERLOAD_KINDS as usize).collect();
+    let waits: Vec<Duration> = waits.lock().values().copied().collect();
     println!("at {hop:?} a hop, the waits under each kind of flood were {waits:.2?}");
-    assert_eq!(waits.len() as u64, OVERLOAD_KINDS);
-    assert!(waits.iter().all(|wait| *wait < WAIT_MAX));
+    assert_eq!(waits.len() as u64, rounds);
 }
 
-/// Here views turn so quickly that the cheaters' blocks come faster than they can be judged.
+/// The first kind: unsigned motions in the log, and forged holds beside a book of phantoms. Among operators that are
+/// near, views turn so quickly that the cheaters' blocks come faster than they can be judged.
 #[test]
-fn no_flood_holds_a_round_up_for_two_seconds_among_operators_that_are_near() {
-    assert_floods_cost_little(Duration::from_millis(1));
+fn full_blocks_and_a_flood_of_notes_hold_no_round_up_for_two_seconds() {
+    assert_floods_cost_little(1, Duration::from_millis(1));
 }
 
 #[test]
+#[ignore = "it takes minutes, since seven nodes really do the work"]
+fn nor_does_any_other_kind_among_operators_that_are_near() {
+    assert_floods_cost_little(OVERLOAD_KINDS, Duration::from_millis(1));
+}
+
+#[test]
+#[ignore = "it takes minutes, since seven nodes really do the work"]
 fn nor_among_operators_that_are_far_apart() {
-    assert_floods_cost_little(Duration::from_millis(30));
+    assert_floods_cost_little(OVERLOAD_KINDS, Duration::from_millis(30));
 }

@@ -140,3 +140,26 @@ impl Verifier {
         self.tip
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use bulkhead_primitives::{Window, codec};
+    use bulkhead_protocol::{fixtures, ledger::Entry, motion::Change};
+
+    fn is_voted_for(entry: &Entry, copies: usize) -> bool {
+        let parent = Place { view: 0, digest: Digest::ZERO };
+        Block { view: 1, parent, entries: vec![codec::encode(entry); copies] }.is_well_formed()
+    }
+
+    #[test]
+    fn a_block_has_room_for_the_seals_of_64_shards_and_for_few_dear_entries() {
+        let ledger = fixtures::ledger(1);
+        let shard = Window::first(0).shard(0);
+        let seal = Entry::Seal(fixtures::held_seal(&ledger, shard, OperatorId(0)));
+        assert!(is_voted_for(&seal, 5 * 64));
+        assert!(!is_voted_for(&seal, 400));
+        assert!(!is_voted_for(&fixtures::motion(&ledger, Change::Retire { deployment: 0 }), 32));
+        assert!(!is_voted_for(&fixtures::restart(&ledger, shard, OperatorId(0)), 128));
+    }
+}

@@ -270,3 +270,15 @@ fn the_serial_of_the_circuits_only_ever_rises_by_one() {
     assert_eq!(move_to(back), Ok(()));
     assert_eq!(ledger.deployments()[0].circuits(), Circuits { serial: CircuitsSerial(2), ..first });
 }
+
+#[test]
+fn a_motion_without_signatures_is_not_judged() {
+    let mut ledger = ledger(1);
+    let change = Change::Admit { deployment: 0, bidders: Vec::new() };
+    let unsigned = Certificate { statement: Motion { serial: 0, change }, signatures: Vec::new() };
+    let Entry::Motion(invalid) = motion(&ledger, Change::Retire { deployment: 9 }) else { unreachable!() };
+    assert_eq!(ledger.apply(&Entry::Motion(invalid.clone())), Err(Rejection::UnknownDeployment));
+    for certificate in [unsigned, Certificate { signatures: Vec::new(), ..invalid }] {
+        assert_eq!(ledger.apply(&Entry::Motion(certificate)), Err(Rejection::Unsigned));
+    }
+}

@@ -84,7 +84,8 @@ fn forged_epoch(insider: &Insider, ledger: &Ledger) -> Entry {
 fn forged_seal(insider: &Insider, ledger: &Ledger, window: Window) -> Option<Entry> {
     let shard = ledger.deployment(window.deployment)?.after(window).shard(0);
     let life = |operator| ledger.life(Scope::of(shard), operator);
-    let seal = Seal { shard, life: life(insider.me), book: Extent::of(&[]), prepared_percent: 0 };
+    let moves = ledger.deployment(window.deployment)?.moves().count(shard);
+    let seal = Seal { shard, life: life(insider.me), moves, book: Extent::of(&[]), prepared_percent: 0 };
     let mut holds = Vec::new();
     for holder in insider.peers().into_iter().take(ledger.roster().committee().quorum() - 1) {
         holds.push(sign_as(insider, holder, Hold { author: insider.me, seal, life: life(holder) })?);
@@ -95,8 +96,8 @@ fn forged_seal(insider: &Insider, ledger: &Ledger, window: Window) -> Option<Ent
 fn forged_move(insider: &Insider, ledger: &Ledger, window: Window) -> Option<Entry> {
     let deployment = ledger.deployment(window.deployment)?;
     let shard = deployment.after(window).shard(0);
-    let close = deployment.close_of(shard.window);
-    let report = OutageReport { shard, close, proposed: Time::NEVER, has_sealed: false };
+    let close = deployment.close_of(shard);
+    let report = OutageReport { shard, close, proposed: Time::NEVER };
     let committee = ledger.roster().committee();
     let signers = committee.operators().take(committee.quorum());
     let reports = signers.map(|signer| sign_as(insider, signer, report)).collect::<Option<_>>()?;
