@@ -17,6 +17,7 @@ pub(super) enum Kind {
     Seal,
     Evidence,
     MoveClose,
+    Seat,
 }
 
 impl Kind {
@@ -30,7 +31,7 @@ pub fn price_bytes(entry: &[u8]) -> usize {
         // Its five signatures. Every shard needs five of these at each close, so they must stay cheap.
         Some(Kind::Seal) => 5,
         // One signature, but an operator may restart at will, and each restart goes to every worker.
-        Some(Kind::Incarnation) => 16,
+        Some(Kind::Incarnation | Kind::Seat) => 16,
         // Up to seven signatures, and for evidence some algebra. They are rare, so a high price costs nothing.
         Some(Kind::Epoch | Kind::MoveClose | Kind::Evidence) => 32,
         // One that five operators signed and the ledger refused can be sent again, and is then judged again.

@@ -7,6 +7,7 @@ use bulkhead_primitives::{
 };
 use bulkhead_protocol::{
     close::{MoveClose, OutageReport},
+    folder::Folder,
     genesis::{NewEpoch, Unanimous},
     incarnation::{Incarnation, Scope},
     ledger::{Entry, Ledger},
@@ -48,7 +49,7 @@ fn vary(entry: &mut Entry, serial: u64) {
         Entry::Epoch(epoch) => epoch.signatures.last_mut(),
         Entry::Seal(held) => held.holds.last_mut().map(|hold| &mut hold.signature),
         Entry::MoveClose(wanted) => wanted.reports.last_mut().map(|report| &mut report.signature),
-        Entry::Evidence(_) => None,
+        Entry::Evidence(_) | Entry::Seat(_) => None,
     };
     if let Some(Signature(bytes)) = last_signature {
         bytes[32..40].copy_from_slice(&serial.to_le_bytes());
@@ -108,10 +109,12 @@ fn forged_move(insider: &Insider, ledger: &Ledger, window: Window) -> Option<Ent
 fn forged_announcement(insider: &Insider, ledger: &Ledger) -> Option<Entry> {
     let victim = *insider.peers().first()?;
     let life = ledger.life(Scope::Control, victim) + 1;
+    let latest = ledger.incarnation(Scope::Control, victim).and_then(|it| it.statement.folder);
+    let folder = Some(latest.unwrap_or(Folder::FOUNDER));
     Some(Entry::Incarnation(sign_as(
         insider,
         victim,
-        Incarnation { scope: Scope::Control, life, nonce: [0; 16] },
+        Incarnation { scope: Scope::Control, life, nonce: [0; 16], folder },
     )?))
 }
 
@@ -121,7 +124,7 @@ fn restarts(insider: &Insider, ledger: &Ledger, window: Window) -> Option<Vec<By
     let next = ledger.life(scope, insider.me) + 1;
     let mut entries = Vec::new();
     for life in next..next + ENTRIES_A_PULSE as u32 {
-        let announcement = insider.sign(Incarnation { scope, life, nonce: [0; 16] })?;
+        let announcement = insider.sign(Incarnation { scope, life, nonce: [0; 16], folder: None })?;
         entries.push(codec::encode(&Entry::Incarnation(announcement)));
     }
     Some(entries)
