@@ -9,10 +9,7 @@ use bulkhead_host::{
 };
 use bulkhead_primitives::{Digest, Instant, OperatorId, PublicKey, codec};
 use bulkhead_protocol::{admin, feed::Report, folder::FolderId};
-use std::{
-    collections::{BTreeMap, VecDeque},
-    time::Duration,
-};
+use std::collections::{BTreeMap, VecDeque};
 use tokio::sync::mpsc;
 
 /// A worker's first frame is the whole ledger.

@@ -26,8 +26,8 @@ use bulkhead_protocol::{
 use bulkhead_sharing::{Holders, Seed, Seeds};
 use std::{collections::BTreeMap, mem, time::Duration};
 
-/// How often the age of unused seeds is saved before they go.
-const AGE_SAVES: u32 = 60;
+/// How often the age of unused seeds is saved before they go. A restart puts their erasure off by one such part.
+const AGE_SAVES: u32 = 240;
 /// Not counted in our own pulses, since a peer's may be slower.
 const PEER_SILENCE_MAX: Duration = Duration::from_secs(5);
 

@@ -168,7 +168,10 @@ pub fn for_notes(insider: &Insider, seen: &Seen, aim: Aim) -> Option<Vec<Bytes>>
 }
 
 pub fn for_joint(seen: &Seen, aim: Aim) -> Option<Vec<Bytes>> {
-    let Some(Message::Joint(_, Joint::Block { series, index, .. })) = seen.products else { return None };
+    let Some(Message::Joint(mut address, Joint::Block { series, index, .. })) = seen.products else {
+        return None;
+    };
+    address.shard = aim.shard;
     let want = |want| Joint::Block { series, index, part: Part::Want(want) };
     let request = match aim.kind {
         0 => Joint::Hello,
@@ -179,5 +182,5 @@ pub fn for_joint(seen: &Seen, aim: Aim) -> Option<Vec<Bytes>> {
         5 => return Some(copies(seen.products.as_ref()?, NOTES_A_VOLLEY)),
         _ => return Some(copies(seen.vector.as_ref()?, NOTES_A_VOLLEY)),
     };
-    Some(copies(&Message::Joint(aim.shard, request), NOTES_A_VOLLEY))
+    Some(copies(&Message::Joint(address, request), NOTES_A_VOLLEY))
 }

@@ -88,7 +88,7 @@ impl Meddler for Overload {
                     return messages;
                 }
             }
-            Message::Joint(shard, _) => self.aim(insider, line, LinkType::Joint(shard.index)),
+            Message::Joint(address, _) => self.aim(insider, line, LinkType::Joint(address.shard.index)),
             _ => {}
         }
         self.seen.keep(&message);
