@@ -7,6 +7,7 @@ mod generator;
 mod list_programs;
 mod operators;
 mod plans;
+mod prices;
 mod releases;
 mod scattered;
 mod sums;
