@@ -6,8 +6,8 @@ use crate::{
     kernels::{self, words},
     wire::{Moment, Node},
 };
-use bulkhead_sharing::Template;
-use rustc_hash::FxHashMap;
+use bulkhead_sharing::{GROUP_BITS, Template};
+use rustc_hash::{FxHashMap, FxHashSet};
 use std::sync::{Arc, Mutex, OnceLock, Weak};
 
 /// The gates of one computation that have not run yet.
@@ -24,7 +24,13 @@ pub struct Circuit {
     /// ANDs built since everything was last evaluated, dead ones too.
     pub(crate) backlog: u64,
     pub(crate) tally: Tally,
+    /// The longest that `pending` has been.
+    pub(crate) most_pending: usize,
     nodes: u64,
+    /// See [`Circuit::wide_products`].
+    wide_products: u64,
+    /// The templates that each layer has gates of. It is only looked up.
+    templates_by_layer: FxHashSet<(u32, Template)>,
 }
 
 /// What a circuit has asked of the other operators so far.
@@ -37,8 +43,39 @@ pub struct Tally {
 
 impl Circuit {
     pub fn new(shape: Shape) -> Self {
-        let (pending, known, known_calls, tally) = Default::default();
-        Self { shape, now: 0, pending, known, known_calls, backlog: 0, tally, nodes: 0 }
+        Self {
+            shape,
+            now: 0,
+            pending: Vec::new(),
+            known: FxHashMap::default(),
+            known_calls: FxHashMap::default(),
+            backlog: 0,
+            tally: Tally::default(),
+            most_pending: 0,
+            nodes: 0,
+            wide_products: 0,
+            templates_by_layer: FxHashSet::default(),
+        }
+    }
+
+    /// Builds by these prices from now on.
+    pub fn set_shape(&mut self, shape: Shape) {
+        self.shape = shape;
+    }
+
+    /// Of every kind, dead ones too.
+    pub fn gates_built(&self) -> u64 {
+        self.nodes
+    }
+
+    /// The most gates that have waited to be run at once.
+    pub fn most_pending(&self) -> usize {
+        self.most_pending
+    }
+
+    /// The most products that the wide gates built so far can take. A layer takes whole groups of each template.
+    pub fn wide_products(&self) -> u64 {
+        self.wide_products
     }
 
     pub fn shape(&self) -> Shape {
@@ -118,6 +155,10 @@ impl Circuit {
             assert_eq!(node.lanes, lanes, "a gate's operands have the same number of lanes");
             operands.push((node, inverted));
         }
+        let layer = inputs.iter().map(|input| self.ready(input)).max().unwrap_or(0);
+        let padding = if self.templates_by_layer.insert((layer, template)) { GROUP_BITS } else { 0 };
+        self.wide_products += ((lanes + padding) * template.products()) as u64;
+
         self.nodes += 1;
         let key = (template, operands.iter().map(signed_id).collect());
         let id = *self.known_calls.entry(key).or_insert(self.nodes);

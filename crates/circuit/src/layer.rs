@@ -6,7 +6,7 @@ use crate::{
     kernels::{self, fill, words},
     wire::Node,
 };
-use bulkhead_sharing::{Gates, Shares, Template};
+use bulkhead_sharing::{GROUP_BITS, Gates, Shares, Template};
 use rustc_hash::FxHashMap;
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -66,7 +66,13 @@ pub(crate) fn calls(jobs: Vec<(Arc<Node>, Gate)>, shape: Shape) -> Vec<Call> {
             _ => unreachable!("step 0 of a layer holds only gates that take an exchange"),
         }
     }
-    if shape.is_wide() { share_flags(calls, shape) } else { calls }
+    if shape.is_wide() && !is_a_few_ands(&calls) { share_flags(calls, shape) } else { calls }
+}
+
+/// Merging those would cost more than it saves, since a layer opens a whole group for each input of each template.
+fn is_a_few_ands(calls: &[Call]) -> bool {
+    let lanes: usize = calls.iter().map(Call::lanes).sum();
+    lanes < Template::KEEP_BITS * GROUP_BITS && calls.iter().all(|call| call.template == Template::AND)
 }
 
 /// Merges ANDs that differ in one operand only, so that the operands they share are opened once and not for each.

@@ -29,5 +29,6 @@ pub use circuit::{Circuit, Tally};
 pub use gadgets::{Number, constant, resize, significant_bits};
 pub use route::Route;
 pub use rows::{public_values, share_values};
+pub use schedule::PENDING_GATES;
 pub use shape::{Cost, Shape};
 pub use wire::Wire;

@@ -16,7 +16,7 @@ use std::sync::{Arc, Weak};
 /// A layer is cut after the gate that takes it past so many opened bits, which bounds its buffers.
 const EXCHANGE_BITS: usize = 1 << 25;
 /// Bounds the memory of gates that have not run.
-const PENDING_GATES: usize = 1 << 18;
+pub const PENDING_GATES: usize = 1 << 18;
 /// Bounds the memory of wires, should all pending ANDs fall in one layer.
 const PENDING_ANDS: u64 = 1 << 28;
 
@@ -98,6 +98,7 @@ impl Circuit {
     /// Takes out the live gates up to a layer, in the order in which they run.
     fn due(&mut self, horizon: u32) -> Vec<Job> {
         let mut jobs = Vec::new();
+        self.most_pending = self.most_pending.max(self.pending.len());
         self.known.clear();
         self.known_calls.clear();
         self.backlog = 0;

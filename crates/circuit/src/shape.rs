@@ -45,6 +45,11 @@ impl Shape {
         self.wide
     }
 
+    /// With the same price for an exchange, but only ANDs of two inputs.
+    pub fn narrowed(self) -> Self {
+        if self.wide { Self::narrow(self.ands_per_layer()) } else { self }
+    }
+
     /// For work that is done for every row many times over. It could drain any pool of prepared products, and it
     /// keeps the link so busy that one stream's bits cannot hide behind another's waiting.
     /// By the usual prices a search takes two thirds more products and half as many more bits, for a quarter fewer exchanges.

@@ -65,8 +65,9 @@ fn the_estimate_of_cost_is_within_a_factor_of_two() {
         let traffic = Tidewater { auctions: 100, ..Tidewater::default() };
         let workload = traffic.generate(interface).expect(&name);
         let batch = engine.batch_of(&workload, Window::first(0)).expect(&name);
-        let estimate =
-            engine.estimate(0, 100, &batch.inputs.iter().map(|bids| bids.senders.len()).collect::<Vec<_>>());
+        let estimate = engine
+            .estimate(100, &batch.inputs.iter().map(|bids| bids.senders.len()).collect::<Vec<_>>())
+            .remove(0);
         let spent = &rehearse(&engine.in_one_batch(), &workload).expect(&name).joints[0];
         let sent_bytes = (3 * spent.ands + spent.opened_bits) * (interface.committee.size() as u64 - 1) / 8;
         let figures = [

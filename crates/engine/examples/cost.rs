@@ -69,7 +69,7 @@ fn main() -> Result<()> {
         }
         let runs: Vec<_> = (0..arguments.runs).map(|_| measure(&engine, &batches)).collect::<Result<_>>()?;
         let cost = runs.into_iter().min_by_key(|cost| cost.time).context("no runs")?;
-        let estimated = engine.estimate(0, 2_000, &counts).and_gates;
+        let estimated = engine.estimate(2_000, &counts)[0].and_gates;
         let [ands, estimated, opened] =
             [cost.ands, estimated, cost.opened_bits].map(|count| count as f64 / bids);
         let (exchanges, ms) = (cost.exchanges, cost.time.as_secs_f64() * 1e3);

@@ -1,14 +1,19 @@
 //! What a stage will cost, and which shape of circuit makes that least.
 
-use crate::{Batch, Engine, Error, Seat, Shape};
+use crate::{BATCH_BYTES_MAX, Batch, Cleared, Engine, Error, Price, Seat, Shape};
+use bulkhead_circuit::PENDING_GATES;
 use bulkhead_compiler::{Compiled, Network};
 use bulkhead_language::{
     interface::{Giver, Input},
     scalar::Scalar,
 };
 use bulkhead_primitives::{Party, Window};
-use bulkhead_sharing::{InTheClear, Shape as Layout, Usage};
+use bulkhead_sharing::{GROUP_BITS, InTheClear, Shape as Layout, Usage};
 use futures::FutureExt;
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, atomic::Ordering},
+};
 
 /// Wide gates need a pool for each template, which is worth keeping only if an exchange takes as long as sending
 /// this many bits to each peer. That is about 10 ms at 1 Gbit/s, or 2 ms at 5.
@@ -25,20 +30,68 @@ const PREPARED_PRODUCT: u64 = Shape::OPENED_BIT / 8;
 const UNPREPARED_PRODUCT: u64 = 2 * Shape::OPENED_BIT;
 /// A real round's sizes are not known in advance, so a dry run takes auctions in these proportions.
 const SAMPLE: [usize; 8] = [8, 2, 24, 4, 12, 3, 6, 5];
-/// A dry run has no more bids than this in its mean auction. The rest is scaled.
-const MAX_SAMPLE_BIDS: usize = 1 << 12;
+/// A dry run has no more bids than this in its mean auction, and no more auctions. The rest is scaled.
+const SAMPLE_BIDS_MAX: u64 = 1 << 12;
+const SAMPLE_AUCTIONS_MAX: u64 = 1 << 9;
+/// A dry run is cut down until its [`Price`] is no more than this much of a processor's time.
+const DRY_RUN_SECONDS_MAX: f64 = 0.5;
+/// Making up a bid, and reading it in, for each of its bytes.
+const SECONDS_A_BID_BYTE: f64 = 3e-8;
+/// A gate that waits to be run, with its places in the circuit's tables.
+const PENDING_GATE_BYTES: f64 = 260.0;
+/// A footprint is meant never to be too low, and is usually about this many times too high.
+const FOOTPRINT_SLACK: f64 = 6.0;
 
+/// Of one stage, in one shard.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Estimate {
-    /// Prepared products. An AND takes one.
+    /// Prepared products, in the words of 64 lanes that use them. An AND takes one.
     pub and_gates: u64,
     /// One after another, each taking half a round trip.
     pub exchanges: u64,
-    /// By each operator, for triples, ANDs and openings.
+    /// By each operator, for products and openings, in whole groups.
     pub sent_bytes: u64,
-    /// After the close, by all streams together.
+    /// After the close, by all streams together, in whole groups.
     pub opened_bits: u64,
+    /// Of the batches that run at once.
+    pub memory_bytes: u64,
     pub usage: Usage,
+    /// Whether no dry run could be afforded, so that these are the upper bounds of a [`Price`].
+    pub is_bound: bool,
+}
+
+/// The counts of a stage, in all its batches.
+struct Counts {
+    and_gates: f64,
+    /// In whole groups.
+    products: f64,
+    opened_bits: f64,
+    /// Of one batch.
+    exchanges: f64,
+    pending_gates: f64,
+    /// Gives the mix of templates.
+    usage: Usage,
+}
+
+/// How a round's auctions are dealt out.
+#[derive(Clone, Copy)]
+struct Round {
+    auctions: u64,
+    /// Of the input that has most, in a mean auction.
+    bids: u64,
+    /// How many batches run at once, and how many each of those streams has.
+    streams: u64,
+    batches_a_stream: u64,
+}
+
+impl Round {
+    fn batches(self) -> u64 {
+        self.auctions.min(self.streams * self.batches_a_stream)
+    }
+
+    fn auctions_a_batch(self) -> u64 {
+        self.auctions.div_ceil(self.batches())
+    }
 }
 
 /// How many bits an operator can send to each peer in half a round trip, if it sends so many megabits a second.
@@ -94,90 +147,220 @@ impl Engine {
         self.clone().with_shape(Shape::wide(self.shape.exchange, UNPREPARED_PRODUCT))
     }
 
-    /// The cost of one stage of so many auctions with so many bids in all for each input.
+    /// The cost of each stage of so many auctions with so many bids in all for each input.
     ///
-    /// It runs a few made-up auctions in the clear and scales up, which takes some milliseconds. Nothing may
-    /// depend on it being right: a program whose work follows the values that it releases can cost anything.
-    pub fn estimate(&self, stage: u8, auctions: usize, bids_per_input: &[usize]) -> Estimate {
+    /// It runs some made-up auctions in the clear, as large as it can afford, and scales up as their [`Price`] grows.
+    /// Nothing may depend on it being right: a program whose work follows the values that it releases can cost more.
+    pub fn estimate(&self, auctions: usize, bids_per_input: &[usize]) -> Vec<Estimate> {
         if auctions == 0 {
-            return Estimate::default();
+            return vec![Estimate::default(); self.interface().stages.len()];
         }
-        let sample = if auctions < SAMPLE.len() { &[1][..] } else { &SAMPLE };
-        let largest_mean = bids_per_input.iter().max().map_or(0, |bids| bids / auctions);
-        let thinning = largest_mean.div_ceil(MAX_SAMPLE_BIDS).max(1);
-        let scale = |count: u64| count.saturating_mul((auctions * thinning) as u64) / sample.len() as u64;
-        let mut shape = self.shape;
-        shape.exchange = shape.exchange.saturating_mul(self.streams().into()) / scale(1).max(1);
-        let count = |input: usize, weight: usize| {
-            let in_sample = bids_per_input.get(input).map_or(0, |bids| bids.saturating_mul(sample.len()))
-                / (auctions * thinning);
-            in_sample.saturating_mul(weight).div_ceil(sample.iter().sum())
-        };
-        let joint = self.clone().with_shape(shape).dry_run(stage, sample, count).unwrap_or_default();
+        let round = self.deal(auctions as u64, bids_per_input);
+        let prices = self.prices(round.auctions_a_batch(), round.bids);
+        let sampled = self.sample(round, &prices, bids_per_input);
+        let is_bound = sampled.is_none();
+        let counts = sampled.unwrap_or_else(|| prices.iter().map(|price| self.bound(round, price)).collect());
+
         // Openings are folded to half their size on any link that is slower than the default.
         let is_folded = self.network.megabits_per_second < Network::default().megabits_per_second;
-        let sent_bits = scale(joint.ands + if is_folded { joint.opened_bits / 2 } else { joint.opened_bits });
-        Estimate {
-            and_gates: scale(joint.ands),
-            exchanges: joint.exchanges,
-            sent_bytes: sent_bits.saturating_mul(peers(&self.compiled)) / 8,
-            opened_bits: scale(joint.opened_bits),
-            usage: joint.usage.with_products(scale(joint.ands)),
+        let row_bytes = self.footprint(round.bids).memory_bytes as f64 * round.auctions_a_batch() as f64
+            / FOOTPRINT_SLACK;
+        let mut estimates = Vec::new();
+        for counts in counts {
+            let sent_bits =
+                counts.products + if is_folded { counts.opened_bits / 2.0 } else { counts.opened_bits };
+            let gate_bytes = counts.pending_gates * PENDING_GATE_BYTES;
+            estimates.push(Estimate {
+                and_gates: counts.and_gates as u64,
+                exchanges: (counts.exchanges * round.batches().div_ceil(round.streams) as f64) as u64,
+                sent_bytes: (sent_bits * peers(&self.compiled) as f64 / 8.0) as u64,
+                opened_bits: counts.opened_bits as u64,
+                memory_bytes: ((row_bytes + gate_bytes) * round.streams as f64) as u64,
+                usage: counts.usage.with_products(counts.products as u64),
+                is_bound,
+            });
+        }
+        estimates
+    }
+
+    fn deal(&self, auctions: u64, bids_per_input: &[usize]) -> Round {
+        let bids = (bids_per_input.iter().copied().max().unwrap_or(0) as u64).div_ceil(auctions);
+        let streams = auctions.min(self.streams().into());
+        let auction_bytes = bids.saturating_mul(self.bytes_a_bid(bids)).min(BATCH_BYTES_MAX);
+        let batches_a_stream =
+            auctions.saturating_mul(auction_bytes).div_ceil(streams * BATCH_BYTES_MAX).max(1);
+        Round { auctions, bids, streams, batches_a_stream }
+    }
+
+    fn bound(&self, round: Round, price: &Price) -> Counts {
+        let batches = round.batches() as f64;
+        let ands = batches * price.ands_in_whole_groups();
+        Counts {
+            and_gates: batches * price.ands,
+            products: ands + batches * self.wide_products_of(price),
+            opened_bits: 2.0 * ands,
+            exchanges: price.exchanges,
+            pending_gates: price.gates.min(PENDING_GATES as f64),
+            usage: Usage::of_ands(GROUP_BITS as u64),
         }
     }
 
-    /// Runs the stages up to `last`, and returns the counts of that one.
-    fn dry_run(
+    /// For each stage. `prices` are those of one of the round's batches. `None` if even the least dry run is too dear.
+    fn sample(&self, round: Round, prices: &[Price], bids_per_input: &[usize]) -> Option<Vec<Counts>> {
+        // A loop takes as many turns as its longest list has rows, and its lanes choose its gates.
+        let has_loops = prices.iter().any(|price| price.loop_exchanges > 0.0);
+        let weights = if has_loops {
+            vec![1; round.auctions_a_batch().min(SAMPLE_AUCTIONS_MAX) as usize]
+        } else if round.auctions >= SAMPLE.len() as u64 {
+            SAMPLE.to_vec()
+        } else {
+            vec![1]
+        };
+        let sample_auctions = weights.len() as u64;
+        let total_weight = weights.iter().sum::<usize>() as u64;
+        let unevenness = weights.iter().max().map_or(1, |&most| most as u64 * sample_auctions / total_weight);
+        let bids = self.affordable_bids(sample_auctions, unevenness, round.bids.min(SAMPLE_BIDS_MAX))?;
+        let is_thinned = bids < round.bids;
+        // For a real batch's auctions, so that both prices are for circuits of one form.
+        let sample_prices =
+            if is_thinned { self.prices(round.auctions_a_batch(), bids) } else { prices.to_vec() };
+
+        let mut engine = self.clone();
+        let mut times_smaller = round.auctions as f64 / round.batches() as f64 / sample_auctions as f64;
+        if !has_loops {
+            times_smaller *=
+                growth(prices.iter().map(|it| it.ands).sum(), sample_prices.iter().map(|it| it.ands).sum());
+        }
+        // With fewer lanes and a cheaper exchange, gadgets take the forms that they would in a real batch.
+        engine.shape.exchange = (self.shape.exchange as f64 / times_smaller) as u64;
+        if is_thinned {
+            // What a long loop spends on wide gates must not be scaled up with its turns.
+            engine.loop_products_max = 0;
+        }
+        let count = |input: usize, weight: usize| {
+            let in_round = bids_per_input.get(input).copied().unwrap_or(0) as u128;
+            let in_sample = in_round * u128::from(sample_auctions * bids) * weight as u128;
+            in_sample.div_ceil(u128::from(round.auctions * round.bids.max(1)) * u128::from(total_weight))
+                as usize
+        };
+        let stages = engine.dry_run(&weights, count).ok()?;
+
+        let mut counts = Vec::new();
+        for ((run, price), sample_price) in stages.into_iter().zip(prices).zip(&sample_prices) {
+            // Lanes grow with the auctions. What fills up the last group of a layer is paid once in each batch.
+            let lanes =
+                growth(price.ands, sample_price.ands) * round.auctions as f64 / sample_auctions as f64;
+            let layers = growth(price.exchanges, sample_price.exchanges);
+            let in_whole_groups = |used: u64, taken: u64| {
+                used as f64 * lanes + taken.saturating_sub(used) as f64 * layers * round.batches() as f64
+            };
+            let wide = if is_thinned { self.wide_products_of(price) * round.batches() as f64 } else { 0.0 };
+            let joint = run.joint;
+            counts.push(Counts {
+                and_gates: joint.ands as f64 * lanes,
+                products: in_whole_groups(joint.ands, joint.usage.products()) + wide,
+                opened_bits: in_whole_groups(joint.opened_bits, joint.opened_bits_in_whole_groups),
+                exchanges: joint.exchanges as f64 * layers,
+                // A dry run is thinned only where it would build more gates than may wait.
+                pending_gates: run.pending_gates as f64,
+                usage: joint.usage,
+            });
+        }
+        Some(counts)
+    }
+
+    /// The most bids in a mean auction, up to `wanted`, with which a dry run of so many auctions is quick.
+    /// The largest auction has `unevenness` times as many.
+    pub(crate) fn affordable_bids(&self, auctions: u64, unevenness: u64, wanted: u64) -> Option<u64> {
+        let sizes = self.layouts.iter().map(|layout| layout.sizes());
+        let bid_bytes: usize =
+            sizes.map(|sizes| size_of::<Party>() + sizes.clear_bytes + sizes.sealed_bytes).sum();
+        let is_affordable = |bids: u64| {
+            let prices = self.prices(auctions.div_ceil(unevenness), bids * unevenness);
+            let reading_s = (auctions * bids) as f64 * bid_bytes as f64 * SECONDS_A_BID_BYTE;
+            reading_s + prices.iter().map(|price| price.processor_s).sum::<f64>() <= DRY_RUN_SECONDS_MAX
+        };
+        if is_affordable(wanted) {
+            return Some(wanted);
+        }
+        let halvings = (1..u64::BITS).map(|halvings| wanted >> halvings);
+        let fewer: Vec<_> = halvings.take_while(|&bids| bids >= 2).collect();
+        fewer.get(fewer.partition_point(|&bids| !is_affordable(bids))).copied()
+    }
+
+    /// Runs every stage on made-up auctions, one for each weight. `count` gives an input's bids in one of them.
+    pub(crate) fn dry_run(
         &self,
-        last: u8,
-        sample: &[usize],
+        weights: &[usize],
         count: impl Fn(usize, usize) -> usize,
-    ) -> Result<InTheClear, Error> {
-        let (mut joint, mut carries) = (InTheClear::default(), Vec::new());
-        for stage in 0..=last {
+    ) -> Result<Vec<DryRun>, Error> {
+        let mut stages: Vec<DryRun> = Vec::new();
+        for stage in (0..=u8::MAX).take(self.interface().stages.len()) {
             let mut batch = self.empty_batch(Window { deployment: 0, round: 0, stage });
-            for &weight in sample {
-                self.make_up_auction(&mut batch, |input| count(input, weight))?;
+            for &weight in weights {
+                self.make_up_auction(&mut batch, |input| count(input, weight));
             }
-            batch.auctions.iter_mut().zip(carries).for_each(|(auction, carry)| auction.carry = carry);
-            joint = InTheClear::new(stage.into());
+            let earlier = stages.last_mut().map_or(&mut [][..], |earlier| &mut earlier.endings);
+            for (auction, ending) in batch.auctions.iter_mut().zip(earlier) {
+                auction.carry = std::mem::take(&mut ending.carry);
+            }
+            let engine = Self { most_pending: Arc::default(), ..self.clone() };
+            let mut joint = InTheClear::new(stage.into());
             let endings =
-                self.clear(&batch, &mut joint).now_or_never().expect("a committee of one never waits")?;
-            carries = endings.into_iter().map(|ending| ending.carry).collect();
+                engine.clear(&batch, &mut joint).now_or_never().expect("a committee of one never waits")?;
+            let bidders: BTreeSet<_> = batch.inputs.iter().flat_map(|bids| &bids.senders).collect();
+            stages.push(DryRun {
+                joint,
+                endings,
+                bidders: bidders.len(),
+                pending_gates: engine.most_pending.load(Ordering::Relaxed),
+            });
         }
-        Ok(joint)
+        Ok(stages)
     }
 
-    pub(crate) fn make_up_auction(
-        &self,
-        batch: &mut Batch,
-        count: impl Fn(usize) -> usize,
-    ) -> Result<(), Error> {
-        let (interface, window, auction) =
-            (self.compiled.interface(), batch.window, batch.auctions.len() as u32);
+    /// It makes up what the givers send, and does not run their programs, which may take any time.
+    fn make_up_auction(&self, batch: &mut Batch, count: impl Fn(usize) -> usize) {
+        let interface = self.compiled.interface();
+        let window = batch.window;
+        let auction = batch.auctions.len() as u32;
         let word = |scalar: Scalar, seed: usize| {
             if scalar == Scalar::Party { 0 } else { (1 + seed as u64 % 7) & scalar.mask() }
         };
         let columns = interface.parameter_shape().columns();
         let parameters: Vec<_> = columns.iter().map(|ty| word(ty.scalar, auction as usize)).collect();
         batch.begin(auction, &parameters, Vec::new());
-        for (index, input) in interface.inputs.iter().enumerate() {
-            let columns = input.shape.columns();
+        for (index, input) in
+            interface.inputs.iter().enumerate().filter(|(_, input)| input.stage == window.stage)
+        {
             for (seed, (party, slot)) in made_up_places(input, &parameters, count(index)).enumerate() {
                 let seat = Seat { window, auction, parameters: &parameters, party };
                 if self.may_give(&seat, index, slot) {
-                    let bid: Vec<_> =
-                        columns.iter().map(|ty| word(ty.scalar, seed + auction as usize)).collect();
+                    let fields = self.layouts[index].fields.iter();
+                    let sent: Vec<_> =
+                        fields.map(|field| word(field.scalar, seed + auction as usize)).collect();
                     batch.inputs[index].push_unshared(
                         party,
                         slot,
-                        &self.prepare_words(&seat, index, slot, &bid, &[0; 32])?,
+                        &self.pack(&seat, index, slot, &sent, &[0; 32]),
                     );
                 }
             }
         }
-        Ok(())
     }
+}
+
+/// One stage of a dry run.
+pub(crate) struct DryRun {
+    pub joint: InTheClear,
+    pub endings: Vec<Cleared>,
+    pub bidders: usize,
+    pending_gates: u64,
+}
+
+/// How many times larger a count is than in the sample.
+fn growth(real: f64, in_sample: f64) -> f64 {
+    if in_sample > 0.0 { real / in_sample } else { 1.0 }
 }
 
 /// Senders and slots for some bids, in bidder order: a few busy bidders, and more that are not.

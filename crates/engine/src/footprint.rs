@@ -23,10 +23,10 @@ const SCALAR_BYTES: u64 = 32;
 const BYTES_A_BIT: u64 = 3;
 /// A list that only waits to be read takes its shares, or a word for each scalar in the clear. We count so many times that.
 const WAITING_SLACK: u64 = 2;
-/// Loops cost time more than memory. A budget allows one turn for so many of its bytes.
-const BUDGET_BYTES_A_TURN: u64 = 1024;
 /// Rows are numbered in 32 bits.
-const MOST_BIDS: u64 = 1 << 31;
+pub const BIDS_MAX: u64 = 1 << 31;
+/// Loops within loops whose lists all grow take exponential time to follow. After so many statements we give up.
+const STATEMENTS_FOLLOWED: u64 = 500_000;
 /// A list that still grows ever faster after so many turns of a loop has no useful bound.
 const TURNS_FOLLOWED: u64 = 8;
 
@@ -40,21 +40,48 @@ pub struct Footprint {
     pub turns: u64,
 }
 
+/// The most that one statement works on, in any of its runs.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Extent {
+    pub lanes: u64,
+    /// Of the first list that it goes through, in any one lane.
+    pub longest: u64,
+    /// Of that list, in all lanes.
+    pub rows: u64,
+    /// Of its largest result.
+    pub result_rows: u64,
+}
+
 impl Engine {
     /// The most that an auction can cost in which no input has more than so many bids.
     pub fn footprint(&self, bids: u64) -> Footprint {
+        let unbounded = Footprint { rows: u64::MAX, memory_bytes: u64::MAX, turns: u64::MAX };
+        self.analyse(bids).map_or(unbounded, |analysis| analysis.footprint)
+    }
+
+    /// For such an auction, by each statement's first result.
+    pub(crate) fn extents(&self, bids: u64) -> Option<Vec<Extent>> {
+        Some(self.analyse(bids)?.extents)
+    }
+
+    /// `None` if the program's loops are too tangled to follow.
+    fn analyse(&self, bids: u64) -> Option<Analysis<'_>> {
+        let variables = self.compiled.program.variables.len();
         let mut analysis = Analysis {
             compiled: &self.compiled,
             bids,
-            sizes: vec![Size::default(); self.compiled.program.variables.len()],
+            sizes: vec![Size::default(); variables],
+            extents: vec![Extent::default(); variables],
             lanes: vec![1],
             comparisons: BTreeMap::new(),
+            senders: BTreeMap::new(),
             alive_bytes: 0,
+            followed: 0,
             footprint: Footprint::default(),
         };
         let statements: Vec<_> = self.compiled.program.stages.iter().flatten().collect();
         analysis.block(&statements, &[]);
-        analysis.footprint
+        if analysis.has_given_up() { None } else { Some(analysis) }
     }
 
     /// The most rows that any variable has had, in any batch that this engine or a clone of it has cleared.
@@ -65,25 +92,8 @@ impl Engine {
 
     /// The memory that each bid may take, in an auction of about so many. It is remembered, so it is cheap.
     pub fn bytes_a_bid(&self, bids: u64) -> u64 {
-        let bids = bids.clamp(1, MOST_BIDS).next_power_of_two();
+        let bids = bids.clamp(1, BIDS_MAX).next_power_of_two();
         *self.bytes_a_bid[bids.ilog2() as usize].get_or_init(|| self.footprint(bids).memory_bytes / bids)
-    }
-
-    /// The most bids for each input with which an auction stays within a budget. Zero if none does.
-    pub fn most_bids_within(&self, budget_bytes: u64) -> u64 {
-        let mut fitting = 0;
-        let mut too_many = MOST_BIDS;
-        while too_many - fitting > 1 {
-            let bids = fitting.midpoint(too_many);
-            let Footprint { rows, memory_bytes, turns } = self.footprint(bids);
-            if rows < MOST_BIDS && memory_bytes <= budget_bytes && turns <= budget_bytes / BUDGET_BYTES_A_TURN
-            {
-                fitting = bids;
-            } else {
-                too_many = bids;
-            }
-        }
-        fitting
     }
 }
 
@@ -147,17 +157,22 @@ struct Analysis<'a> {
     bids: u64,
     /// For each variable.
     sizes: Vec<Size>,
+    extents: Vec<Extent>,
     /// Of the top of the stage, and of each map around the current statement.
     lanes: Vec<u64>,
     /// The two sides of each comparison of single scalars.
     comparisons: BTreeMap<Var, [Var; 2]>,
+    /// Each input's list of senders, with the input's slots.
+    senders: BTreeMap<Var, u64>,
     /// Of the variables that wait to be read, in this block and those around it.
     alive_bytes: u128,
+    /// How many statements so far, each weighed by its variables.
+    followed: u64,
     footprint: Footprint,
 }
 
 /// Its operands, and all that its body reads.
-fn reads(statement: &Statement) -> Vec<Var> {
+pub fn reads(statement: &Statement) -> Vec<Var> {
     let mut variables = statement.op.operands();
     if let Some(body) = statement.op.body() {
         variables.extend(&body.yields);
@@ -167,6 +182,10 @@ fn reads(statement: &Statement) -> Vec<Var> {
 }
 
 impl Analysis<'_> {
+    fn has_given_up(&self) -> bool {
+        self.followed > STATEMENTS_FOLLOWED
+    }
+
     fn depth(&self) -> usize {
         self.lanes.len() - 1
     }
@@ -181,7 +200,9 @@ impl Analysis<'_> {
         for (index, statement) in statements.iter().enumerate() {
             // An output is held until the stage ends.
             let until = if matches!(statement.op, Op::Output { .. }) { end } else { index };
-            for var in reads(statement) {
+            let variables = reads(statement);
+            self.followed += 1 + variables.len() as u64 / 8;
+            for var in variables {
                 let last = last_read.entry(var).or_insert(until);
                 *last = until.max(*last);
             }
@@ -217,7 +238,29 @@ impl Analysis<'_> {
         let inner_lanes = self.lanes.split_off(home + 1);
         let sizes = self.results(statement);
         self.define(&statement.results, sizes);
+        self.note_extent(statement);
         self.lanes.extend(inner_lanes);
+    }
+
+    fn note_extent(&mut self, statement: &Statement) {
+        let Some(first) = statement.results.first() else { return };
+        let lanes = self.lanes();
+        let list = match &statement.op {
+            Op::Loop { lists, .. } => lists.first().copied(),
+            // These read a list where it lies.
+            Op::Length(_) => None,
+            Op::Index { index, .. } if self.compiled.mechanism(*index).is_clear() => None,
+            op => op.operands().into_iter().find(|&var| self.compiled.program[var].ty.depth > 0),
+        };
+        let Lists { longest, rows } = list.map(|list| self.read(list).outer()).unwrap_or_default();
+        let results = statement.results.iter().flat_map(|var| &self.sizes[var.index()].lists);
+        let result_rows = results.map(|lists| lists.rows).max().unwrap_or(0);
+
+        let extent = &mut self.extents[first.index()];
+        extent.lanes = extent.lanes.max(lanes);
+        extent.longest = extent.longest.max(longest);
+        extent.rows = extent.rows.max(rows);
+        extent.result_rows = extent.result_rows.max(result_rows);
     }
 
     fn deepest_use(&self, statement: &Statement) -> usize {
@@ -283,7 +326,8 @@ impl Analysis<'_> {
 
     fn results(&mut self, Statement { results, op, .. }: &Statement) -> Vec<Size> {
         match op {
-            Op::Input { .. } => {
+            Op::Input { input, .. } => {
+                self.senders.insert(results[0], self.compiled.interface().inputs[*input].slots.into());
                 vec![Size::opaque(vec![Lists { longest: self.bids, rows: self.bids }]); results.len()]
             }
             Op::Map { lists, body } => self.map(lists, body),
@@ -296,11 +340,7 @@ impl Analysis<'_> {
                 vec![Size::opaque(Vec::new())]
             }
             Op::Sort { lists, .. } => self.read_all(lists),
-            Op::Group { lists, .. } => self
-                .read_all(lists)
-                .into_iter()
-                .map(|list| Size { lists: vec![list.outer(); 2], ..list })
-                .collect(),
+            Op::Group { keys, lists } => self.group(keys, lists),
             Op::List(items) => vec![self.list(items)],
             Op::Range(count) => {
                 let count = self.read(*count);
@@ -381,6 +421,17 @@ impl Analysis<'_> {
             }
             _ => unknown,
         }
+    }
+
+    fn group(&mut self, keys: &[Var], lists: &[Var]) -> Vec<Size> {
+        // A group of one sender's bids has no more rows than the sender has slots.
+        let slots = keys.iter().filter_map(|key| self.senders.get(key).copied()).min().unwrap_or(u64::MAX);
+        let mut grouped = self.read_all(lists);
+        for list in &mut grouped {
+            let groups = list.outer();
+            list.lists = vec![groups, Lists { longest: groups.longest.min(slots), ..groups }];
+        }
+        grouped
     }
 
     fn list(&mut self, items: &[Var]) -> Size {
@@ -480,6 +531,9 @@ impl Analysis<'_> {
     /// Widens the carried sizes by one turn, and returns how much each length grew. It leaves the turns of the
     /// body's own loops in the footprint.
     fn turn(&mut self, body: &Block, carried: &mut [Size], rows: &[Size]) -> Vec<u64> {
+        if self.has_given_up() {
+            return Vec::new();
+        }
         self.footprint.turns = 0;
         let next = self.body(body, carried.iter().chain(rows).cloned().collect());
         let mut growth = Vec::new();

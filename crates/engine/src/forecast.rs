@@ -4,10 +4,8 @@
 //! holds it against measured runs. As with an [`Estimate`], nothing may depend on it being right.
 
 use crate::{Engine, Error, Estimate};
-use bulkhead_primitives::{Outcome, Window};
-use bulkhead_sharing::InTheClear;
-use futures::FutureExt;
-use std::{collections::BTreeSet, time::Duration};
+use bulkhead_primitives::Outcome;
+use std::time::Duration;
 
 /// From the close until the operators have agreed on the bids.
 const HOPS_TO_AGREE: u64 = 5;
@@ -18,7 +16,7 @@ const NANOS_AN_OPENED_BIT: f64 = 1.5;
 /// Signatures, flushes and timers, which do not grow with the round.
 const OVERHEAD: Duration = Duration::from_millis(50);
 /// The auction that shows how large results are has no more bids than this for an input. The rest is scaled.
-const MAX_SAMPLE_BIDS: usize = 1 << 10;
+const SAMPLE_BIDS_MAX: u64 = 1 << 10;
 
 /// The parts of the wait, which follow one another.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -38,14 +36,18 @@ impl Forecast {
 }
 
 impl Engine {
-    /// `estimate` is what [`Engine::estimate`] gave for the same arguments.
-    pub fn forecast(
-        &self,
-        stage: u8,
-        auctions: usize,
-        bids_per_input: &[usize],
-        estimate: &Estimate,
-    ) -> Forecast {
+    /// For each stage, of so many auctions with so many bids in all for each input.
+    pub fn forecast(&self, auctions: usize, bids_per_input: &[usize]) -> Vec<(Estimate, Forecast)> {
+        let delivered = self.delivered_bytes(auctions, bids_per_input).unwrap_or_default();
+        let mut stages = Vec::new();
+        for (stage, estimate) in self.estimate(auctions, bids_per_input).into_iter().enumerate() {
+            let forecast = self.wait(&estimate, delivered.get(stage).copied().unwrap_or(0.0));
+            stages.push((estimate, forecast));
+        }
+        stages
+    }
+
+    fn wait(&self, estimate: &Estimate, delivered_bytes: f64) -> Forecast {
         let network = self.network;
         let committee = self.interface().committee;
         let hop_s = f64::from(network.round_trip_micros) / 2e6;
@@ -53,13 +55,13 @@ impl Engine {
         let peers = (committee.size() - 1) as f64;
         let living_peers = (committee.quorum() - 1) as f64;
 
-        let hops = HOPS_TO_AGREE + estimate.exchanges + HOPS_TO_CERTIFY;
+        let hops = estimate.exchanges.saturating_add(HOPS_TO_AGREE + HOPS_TO_CERTIFY);
         // Each product took one bit to prepare, and that was sent before the close.
-        let bytes_a_peer = (estimate.sent_bytes as f64 / peers - estimate.and_gates as f64 / 8.0).max(0.0);
+        let bytes_a_peer =
+            (estimate.sent_bytes as f64 / peers - estimate.usage.products() as f64 / 8.0).max(0.0);
         let sending_s = bytes_a_peer * living_peers / bytes_a_second;
         let arithmetic_s = estimate.opened_bits as f64 * NANOS_AN_OPENED_BIT / 1e9;
         // Each bidder gets its results from t + 1 operators at once.
-        let delivered_bytes = self.delivered_bytes(stage, auctions, bids_per_input).unwrap_or(0.0);
         let share = committee.witnesses() as f64 / committee.size() as f64;
         let delivery_s = delivered_bytes * share / bytes_a_second;
         Forecast {
@@ -69,25 +71,20 @@ impl Engine {
         }
     }
 
-    /// All the copies of a stage's results, if every auction were a mean one and went to each of its bidders.
-    fn delivered_bytes(&self, last: u8, auctions: usize, bids_per_input: &[usize]) -> Result<f64, Error> {
+    /// All the copies of each stage's results, if every auction were a mean one and went to each of its bidders.
+    fn delivered_bytes(&self, auctions: usize, bids_per_input: &[usize]) -> Result<Vec<f64>, Error> {
         let mean = |input: usize| bids_per_input.get(input).map_or(0, |bids| bids / auctions.max(1));
-        let largest_mean = (0..bids_per_input.len()).map(mean).max().unwrap_or(0);
-        let thinning = largest_mean.div_ceil(MAX_SAMPLE_BIDS).max(1);
-        let mut carry = Vec::new();
-        let mut bytes = 0;
-        for stage in 0..=last {
-            let mut batch = self.empty_batch(Window { deployment: 0, round: 0, stage });
-            self.make_up_auction(&mut batch, |input| mean(input).div_ceil(thinning))?;
-            batch.auctions[0].carry = carry;
-            let bidders: BTreeSet<_> = batch.inputs.iter().flat_map(|bids| &bids.senders).collect();
-            let mut joint = InTheClear::new(stage.into());
-            let clearing = self.clear(&batch, &mut joint).now_or_never();
-            let cleared = clearing.expect("a committee of one never waits")?.swap_remove(0);
-            bytes = self.bytes_a_bidder(&cleared.outcome)? * bidders.len().max(1);
-            carry = cleared.carry;
+        let largest_mean = (0..bids_per_input.len()).map(mean).max().unwrap_or(0) as u64;
+        let bids = self.affordable_bids(1, 1, largest_mean.min(SAMPLE_BIDS_MAX)).ok_or(Error::TooLarge)?;
+        let thinning = largest_mean.div_ceil(bids.max(1)).max(1) as usize;
+        // Narrow gates give the same results, and are built sooner.
+        let engine = self.clone().with_shape(self.shape.narrowed());
+        let mut stages = Vec::new();
+        for run in engine.dry_run(&[1], |input, _| mean(input).div_ceil(thinning))? {
+            let bytes = self.bytes_a_bidder(&run.endings[0].outcome)? * run.bidders.max(1);
+            stages.push(bytes as f64 * thinning as f64 * auctions as f64);
         }
-        Ok(bytes as f64 * thinning as f64 * auctions as f64)
+        Ok(stages)
     }
 
     /// A bidder is sent the public outputs, its own private one, and a Merkle path in place of the others'.

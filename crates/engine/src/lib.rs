@@ -23,6 +23,7 @@ mod footprint;
 mod forecast;
 mod layout;
 mod machine;
+mod price;
 mod rehearsal;
 mod segments;
 
@@ -34,12 +35,18 @@ pub use estimate::Estimate;
 pub use footprint::Footprint;
 pub use forecast::Forecast;
 pub use layout::Sizes;
+pub use price::{Budget, Price};
 pub use rehearsal::{Rehearsal, rehearse, rehearse_with};
 
 use bulkhead_compiler::{Compiled, Network};
 use bulkhead_language::{Mismatch, interface::Interface};
 use layout::Layout;
 use std::sync::{Arc, OnceLock, atomic::AtomicU64};
+
+/// The memory that one batch takes, unless the budget for an auction is smaller.
+pub const BATCH_BYTES_MAX: u64 = 256 << 20;
+/// How many products the loops of one batch may spend on wide gates: 16 MiB to each peer, or a few hundred turns.
+const LOOP_PRODUCTS_MAX: u64 = 1 << 27;
 
 /// One compiled program, ready to be run in any role. Cheap to clone.
 #[derive(Clone)]
@@ -50,10 +57,14 @@ pub struct Engine {
     /// What the circuits are tuned for.
     network: Network,
     shape: Shape,
+    /// See [`LOOP_PRODUCTS_MAX`].
+    loop_products_max: u64,
     /// [`Engine::bytes_a_bid`], for each power of two.
     bytes_a_bid: Arc<[OnceLock<u64>; 32]>,
     /// See [`Engine::most_rows_built`].
     most_rows: Arc<AtomicU64>,
+    /// The same for gates that waited to be run at once. A dry run learns its memory from it.
+    most_pending: Arc<AtomicU64>,
 }
 
 /// No error depends on a secret, so where one operator meets one, all do.
@@ -80,7 +91,16 @@ impl Engine {
             (0..compiled.interface().inputs.len()).map(|input| Layout::of(&compiled, input)).collect();
         let network = compiled.options.network;
         let shape = estimate::shape(&compiled, network);
-        Self { network, shape, compiled, layouts, bytes_a_bid: Arc::default(), most_rows: Arc::default() }
+        Self {
+            network,
+            shape,
+            loop_products_max: LOOP_PRODUCTS_MAX,
+            compiled,
+            layouts,
+            bytes_a_bid: Arc::default(),
+            most_rows: Arc::default(),
+            most_pending: Arc::default(),
+        }
     }
 
     /// With the circuits for another network than the one that it was compiled for. They give the same results.

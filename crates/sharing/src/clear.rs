@@ -1,4 +1,4 @@
-use crate::{Carry, Gates, Joint, Layer, Outcome, Shares, Template, Usage};
+use crate::{Carry, GROUP_BITS, Gates, Joint, Layer, Outcome, Shares, Template, Usage};
 use bulkhead_primitives::{AuctionId, Digest, Party, codec};
 use serde::Serialize;
 
@@ -11,6 +11,8 @@ pub struct InTheClear {
     pub ands: u64,
     /// The gates' masked inputs, and the bits that were revealed.
     pub opened_bits: u64,
+    /// The same as it is sent, with the last group of each kind filled up.
+    pub opened_bits_in_whole_groups: u64,
     pub usage: Usage,
     /// Calls so far that would have waited for the network.
     pub exchanges: u64,
@@ -58,11 +60,14 @@ impl Joint for InTheClear {
         self.exchanges += 1;
         self.usage.add_layer(&layer);
         self.opened_bits += 64 * layer.reveal.words() as u64;
+        self.opened_bits_in_whole_groups += (GROUP_BITS * layer.reveal.groups()) as u64;
         for gates in &layer.gates {
             assert_eq!(gates.inputs.len(), gates.template.inputs());
             assert!(gates.inputs.iter().all(|input| input.words() == gates.words()));
             self.ands += (64 * gates.words() * gates.template.products()) as u64;
             self.opened_bits += (64 * gates.words() * gates.template.inputs()) as u64;
+            self.opened_bits_in_whole_groups +=
+                (GROUP_BITS * gates.groups() * gates.template.inputs()) as u64;
         }
         let [revealed, ..] = layer.reveal.planes;
         Outcome { outputs: layer.gates.iter().map(evaluate).collect(), revealed }

@@ -97,11 +97,18 @@ impl Engine {
         let inputs = self.read_inputs(batch, running, publics, &mut circuit, joint).await?;
         let (state, carried) =
             carry::restore(&self.compiled, stage, &chosen(inheritances, running), &mut circuit)?;
-        let given = Given { auctions: chosen(&batch.auctions, running), inputs, state, carried };
+        let given = Given {
+            auctions: chosen(&batch.auctions, running),
+            inputs,
+            state,
+            carried,
+            loop_products_max: self.loop_products_max,
+        };
         let effects = machine::run(&self.compiled, stage, given, &mut circuit, joint).await?;
         self.most_rows.fetch_max(effects.most_rows as u64, Ordering::Relaxed);
         let secrets = secrets(&effects, &mut circuit);
         circuit.evaluate(&secrets, joint).await;
+        self.most_pending.fetch_max(circuit.most_pending() as u64, Ordering::Relaxed);
         Ok(effects)
     }
 }

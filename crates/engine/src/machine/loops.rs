@@ -22,10 +22,14 @@ impl<J: Joint> Machine<'_, J> {
         let (mut retired, mut retirement_order) = (vec![Vec::new(); carried.len()], Vec::new());
         let length = |lane: &u32| segments.run(*lane as usize).len() as u32;
 
+        let shape = self.circuit.shape();
         while let Some(shortest) = active.indices().iter().map(length).min() {
             let owners = active.clone();
             let inner = frame.inner(active.lanes(), move || owners);
             for turn in turn..shortest {
+                if self.loops_have_spent_enough() {
+                    self.circuit.set_shape(shape.narrowed());
+                }
                 let places = active.indices().iter().map(|&lane| segments.run(lane as usize).start + turn);
                 carried.extend(take_all(
                     self.circuit,
@@ -47,6 +51,8 @@ impl<J: Joint> Machine<'_, J> {
             (carried, active) = (take_all(self.circuit, &carried, &staying)?, active.then(&staying));
         }
 
+        self.circuit.set_shape(shape);
+
         let mut places = vec![0; frame.lanes];
         (0..).zip(retirement_order).for_each(|(place, lane)| places[lane as usize] = place);
         let (back_in_order, program) = (Route::new(frame.lanes, places), &self.compiled.program);
@@ -54,6 +60,14 @@ impl<J: Joint> Machine<'_, J> {
             Data::concatenate(self.circuit, program[var].ty, parts)?.take(self.circuit, &back_in_order)
         };
         retired.iter().zip(initial).map(result).collect()
+    }
+
+    /// Wide gates halve a turn's exchanges, but their whole groups can take tens of times its products. That pays
+    /// for a short loop. A long one would drain any pool and fill the links, so it goes on with narrow gates.
+    fn loops_have_spent_enough(&mut self) -> bool {
+        let so_far = self.circuit.wide_products();
+        let before_loops = *self.products_before_loops.get_or_insert(so_far);
+        so_far - before_loops >= self.given.loop_products_max
     }
 }
 

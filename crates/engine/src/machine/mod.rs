@@ -12,7 +12,7 @@ mod loops;
 mod plan;
 mod random;
 mod reach;
-mod scalars;
+pub mod scalars;
 mod sort;
 mod sums;
 mod tournament;
@@ -40,6 +40,8 @@ pub struct Given<'a> {
     pub state: Vec<Column>,
     /// What the stage before left, as [`Compiled::carried`] lists it.
     pub carried: Vec<Data>,
+    /// How many products its loops may spend on wide gates.
+    pub loop_products_max: u64,
 }
 
 /// What a stage leaves.
@@ -88,6 +90,7 @@ pub async fn run(
         bindings,
         unopened: Vec::new(),
         turns: Vec::new(),
+        products_before_loops: None,
         given,
         effects,
     };
@@ -110,6 +113,8 @@ struct Machine<'a, J> {
     unopened: Vec<Var>,
     /// The turn that each of the running loops is in, outermost first.
     turns: Vec<u32>,
+    /// What wide gates had taken when the first loop began.
+    products_before_loops: Option<u64>,
     /// The rows of the longest input, in all auctions together.
     bids: usize,
     given: Given<'a>,

@@ -136,7 +136,7 @@ fn an_estimate_is_within_a_factor_of_two() {
         let workload = traffic(&engine, 100);
         let batch = engine.batch_of(&workload, bulkhead_primitives::Window::first(0)).unwrap();
         let bids: Vec<_> = batch.inputs.iter().map(|bids| bids.senders.len()).collect();
-        let estimate = engine.estimate(0, 100, &bids);
+        let estimate = engine.estimate(100, &bids).remove(0);
         let spent = rehearse(&engine.in_one_batch(), &workload).unwrap().joints.remove(0);
         for (estimated, spent) in [(estimate.and_gates, spent.ands), (estimate.exchanges, spent.exchanges)] {
             assert!((spent / 2..spent * 2).contains(&estimated), "{name}: {estimated} for {spent}");

@@ -15,7 +15,7 @@ fn programs() -> u64 {
 }
 
 /// Of any one input, in any stage.
-fn most_bids(engine: &Engine, workload: &Workload) -> u64 {
+pub fn most_bids(engine: &Engine, workload: &Workload) -> u64 {
     let mut most = 0;
     for stage in 0..engine.interface().stages.len() as u8 {
         let batch = engine.batch_of(workload, Window { stage, ..Window::first(0) }).unwrap();

@@ -5,6 +5,8 @@ mod footprints;
 mod generated;
 mod generator;
 mod list_programs;
+#[path = "../loops/mod.rs"]
+mod loops;
 mod operators;
 mod plans;
 mod prices;

@@ -146,7 +146,9 @@ impl Forecast<'_> {
                 let engine = engine.clone();
                 let stage = self.live.window.stage;
                 let auctions = post.listing(&post.worker.view(), self.live.window.round).len();
-                self.host.compute(move || engine.estimate(stage, auctions, &bids).usage).await
+                self.host
+                    .compute(move || engine.estimate(auctions, &bids).swap_remove(stage.into()).usage)
+                    .await
             }
         };
         self.bids = total;

@@ -1,0 +1,317 @@
+//! The most time that an auction can take, from the program alone.
+//!
+//! The [footprint](crate::footprint) bounds the lanes of every statement and the turns of every loop, whatever the
+//! bids say. Here each statement gets the cost of the engine's own circuit for it, on narrow gates. Layers add up along
+//! the longest path through a block, and the turns of a loop are taken never to overlap.
+//!
+//! Separate administrators must arrive at the same motion. So this uses only arithmetic that IEEE 754 fixes exactly.
+
+mod gadgets;
+
+use crate::{
+    Engine, Shape,
+    footprint::{BIDS_MAX, Extent, reads},
+};
+use bulkhead_compiler::Compiled;
+use bulkhead_language::{
+    ir::{Op, Statement, Var},
+    scalar::Binary,
+};
+use bulkhead_sharing::GROUP_BITS;
+use gadgets::Gadget;
+use std::{collections::BTreeMap, time::Duration};
+
+// What one core takes, with some slack. A gate works on 64 lanes at once.
+const SECONDS_A_STATEMENT: f64 = 1e-6;
+const SECONDS_A_GATE: f64 = 3e-7;
+const SECONDS_A_GATE_LANE: f64 = 1e-10;
+const SECONDS_A_ROW: f64 = 1e-8;
+/// Signing an exchange's vector, and checking the peers'.
+const SECONDS_AN_EXCHANGE: f64 = 3e-4;
+/// An AND takes one bit to prepare, and opens two.
+const BITS_AN_AND: f64 = 3.0;
+/// About what one layer of wide gates takes, in whole groups.
+const PRODUCTS_A_WIDE_LAYER: f64 = 3e5;
+/// Counts stop growing here, so that none becomes infinite.
+const COUNT_MAX: f64 = 1e30;
+
+/// What the operators allow one auction.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Budget {
+    pub memory_bytes: u64,
+    /// For each stage, on the network that the program was compiled for.
+    pub time: Duration,
+}
+
+/// The most that one stage of a batch of auctions takes.
+#[derive(Debug, Clone, Copy, Default, PartialEq)]
+pub struct Price {
+    pub exchanges: f64,
+    /// Those of them that loops take. Only these can grow faster than some power of the logarithm of the bids.
+    pub loop_exchanges: f64,
+    /// In all lanes.
+    pub ands: f64,
+    /// That the engine builds.
+    pub gates: f64,
+    /// Of one core, in the engine.
+    pub processor_s: f64,
+}
+
+impl Price {
+    const UNBOUNDED: Self = Self {
+        exchanges: COUNT_MAX,
+        loop_exchanges: COUNT_MAX,
+        ands: COUNT_MAX,
+        gates: COUNT_MAX,
+        processor_s: COUNT_MAX,
+    };
+
+    /// With every exchange's last group counted whole.
+    pub fn ands_in_whole_groups(&self) -> f64 {
+        self.ands + self.exchanges * GROUP_BITS as f64
+    }
+}
+
+impl Engine {
+    /// For each stage, if so many auctions run together and no input has more than so many bids in any of them.
+    pub fn prices(&self, auctions: u64, bids: u64) -> Vec<Price> {
+        let stages = &self.compiled.program.stages;
+        let Some(extents) = self.extents(bids) else { return vec![Price::UNBOUNDED; stages.len()] };
+        let pricing = Pricing { compiled: &self.compiled, shape: self.shape.narrowed(), extents };
+        let runs = Runs { times: 1.0, copies: auctions as f64 };
+        stages.iter().map(|stage| pricing.block(stage, runs)).collect()
+    }
+
+    /// The most time that any stage of such an auction takes, apart from the exchanges outside its loops.
+    ///
+    /// Those are left out since no bidder can add many, and since a price on narrow gates would overstate them tenfold.
+    pub fn auction_time(&self, bids: u64) -> Duration {
+        let network = self.compiled.options.network;
+        let exchange_s = f64::from(network.round_trip_micros) / 2e6 + SECONDS_AN_EXCHANGE;
+        let peers = (self.interface().committee.size() - 1) as f64;
+        let bit_s = peers / (f64::from(network.megabits_per_second.max(1)) * 1e6);
+        let mut longest_s = 0f64;
+        for price in self.prices(1, bids) {
+            let bits = BITS_AN_AND * price.ands_in_whole_groups() + self.wide_products_of(&price);
+            longest_s = longest_s.max(price.loop_exchanges * exchange_s + bits * bit_s + price.processor_s);
+        }
+        Duration::try_from_secs_f64(longest_s).unwrap_or(Duration::MAX)
+    }
+
+    /// What a batch's loops take on wide gates, before they go over to narrow ones.
+    pub(crate) fn wide_products_of(&self, price: &Price) -> f64 {
+        if !self.shape.is_wide() {
+            return 0.0;
+        }
+        (price.loop_exchanges * PRODUCTS_A_WIDE_LAYER).min(self.loop_products_max as f64)
+    }
+
+    /// The most bids for each input with which an auction stays within a budget. Zero if none does.
+    pub fn most_bids_within(&self, budget: Budget) -> u64 {
+        let mut fitting = 0;
+        let mut too_many = BIDS_MAX;
+        while too_many - fitting > 1 {
+            let bids = fitting.midpoint(too_many);
+            let footprint = self.footprint(bids);
+            let fits_memory = footprint.rows < BIDS_MAX && footprint.memory_bytes <= budget.memory_bytes;
+            if fits_memory && self.auction_time(bids) <= budget.time {
+                fitting = bids;
+            } else {
+                too_many = bids;
+            }
+        }
+        fitting
+    }
+}
+
+/// How a block is run.
+#[derive(Clone, Copy)]
+struct Runs {
+    /// One after another.
+    times: f64,
+    /// In a mean run, a statement has this many times the lanes of its extent.
+    copies: f64,
+}
+
+impl Runs {
+    /// Of a body that each of these runs repeats in so many steps.
+    fn repeated(self, steps: f64, copies: f64) -> Self {
+        Self { times: (self.times * steps).min(COUNT_MAX), copies: self.copies * copies }
+    }
+}
+
+struct Pricing<'a> {
+    compiled: &'a Compiled,
+    shape: Shape,
+    /// By a statement's first result.
+    extents: Vec<Extent>,
+}
+
+/// Of a binary tree over so many rows.
+fn levels(rows: u64) -> f64 {
+    (u64::BITS - rows.saturating_sub(1).leading_zeros()).into()
+}
+
+impl Pricing<'_> {
+    /// Of all its runs together.
+    fn block(&self, statements: &[Statement], runs: Runs) -> Price {
+        let mut total = Price::default();
+        // After how many exchanges each variable is ready, and before how many nothing further can start.
+        let mut ready = BTreeMap::<Var, f64>::new();
+        let mut barrier = 0f64;
+        for statement in statements {
+            let price = self.statement(statement, runs);
+            // An opening waits for the gates that were built before it, and so does a loop once they pile up.
+            let waits_for_all = price.loop_exchanges > 0.0 || matches!(statement.op, Op::Declassify { .. });
+            let operands = reads(statement);
+            let operands_ready =
+                operands.iter().filter_map(|var| ready.get(var).copied()).fold(barrier, f64::max);
+            let start = if waits_for_all { total.exchanges } else { operands_ready };
+            let end = start + price.exchanges;
+            if waits_for_all {
+                barrier = end;
+            }
+            ready.extend(statement.results.iter().map(|&var| (var, end)));
+            total.exchanges = total.exchanges.max(end);
+            total.loop_exchanges += price.loop_exchanges;
+            total.ands += price.ands;
+            total.gates += price.gates;
+            total.processor_s += price.processor_s;
+        }
+        total
+    }
+
+    fn statement(&self, statement: &Statement, runs: Runs) -> Price {
+        let Some(&result) = statement.results.first() else { return Price::default() };
+        // The footprint does not enter the body of a tree, whose statements have one lane for each pair.
+        let extent = self.extents[result.index()];
+        let lanes = extent.lanes.max(1) as f64;
+        let rows = extent.rows as f64;
+        let depth = levels(extent.longest);
+
+        let mut price = match &statement.op {
+            Op::Map { body, .. } => self.block(&body.statements, runs),
+            Op::Reduce { body, .. } => {
+                self.block(&body.statements, runs.repeated(depth, rows / depth.max(1.0)))
+            }
+            Op::Scan { body, .. } => {
+                self.block(&body.statements, runs.repeated(2.0 * depth, rows / depth.max(1.0)))
+            }
+            Op::Loop { body, .. } => {
+                let turns = extent.longest as f64;
+                // A lane retires when its list runs out, so groups that share their rows cannot all take every turn.
+                let active = (rows / (turns * lanes).max(1.0)).min(1.0);
+                let body = self.block(&body.statements, runs.repeated(turns, active));
+                Price { loop_exchanges: body.exchanges, ..body }
+            }
+            Op::Sort { keys, lists } if self.any_shared(keys) => {
+                // Batcher's network. A row's first place joins its key.
+                let steps = runs.repeated(depth * (depth + 1.0) / 2.0, rows / 2.0);
+                let key_bits = self.bits(keys) + depth;
+                let comparing = self.comparison(key_bits, steps.copies);
+                let swapped_bits = key_bits + self.bits(lists);
+                let step = Gadget::new(comparing.layers + 1.0, comparing.ands + swapped_bits);
+                self.gadget(Gadget { gates: 2.0 * step.gates, ..step }, steps)
+            }
+            &Op::Reach { keys, amounts, wanted } if self.any_shared(&[keys, amounts, wanted]) => {
+                // For each bit of the key the candidates' amounts are kept, and counted up in a tree.
+                let steps = runs.repeated(self.bits(&[keys]), rows);
+                let amount_bits = self.bits(&[amounts]);
+                let step = Gadget::new(amount_bits + 3.0 * depth + 2.0, 2.0 * amount_bits + 2.0);
+                let mut price = self.gadget(step, steps);
+                // Each level has gates of its own, and a small batch tries up to 31 values of a digit at once.
+                price.gates *= 6.0 * depth;
+                price
+            }
+            &Op::Index { list, index } if self.any_shared(&[index]) => {
+                let choosing = Gadget::new(depth + 1.0, self.bits(&[list, index]));
+                self.gadget(choosing, runs.repeated(1.0, rows))
+            }
+            op => {
+                let runs = runs.repeated(1.0, lanes);
+                self.gadget(self.scalar(op, result, runs.copies), runs)
+            }
+        };
+
+        // Every statement also moves its rows, and a loop does so in every turn.
+        let steps = match statement.op {
+            Op::Loop { .. } => extent.longest as f64,
+            Op::Reduce { .. } | Op::Scan { .. } | Op::Sort { .. } => depth,
+            _ => 1.0,
+        };
+        let mut moved = statement.op.operands();
+        moved.extend(&statement.results);
+        moved.retain(|&var| self.compiled.program[var].ty.depth > 0);
+        let shared: Vec<_> = moved.iter().copied().filter(|&var| self.any_shared(&[var])).collect();
+        let all_rows = lanes + moved.len() as f64 * rows.max(extent.result_rows as f64);
+        price.processor_s +=
+            runs.times * (steps * SECONDS_A_STATEMENT + runs.copies * all_rows * SECONDS_A_ROW);
+        if !matches!(statement.op, Op::Map { .. }) {
+            let gates = runs.times * steps * self.bits(&shared);
+            price.gates += gates;
+            price.processor_s += gates * SECONDS_A_GATE;
+        }
+        price
+    }
+
+    /// Each run has `runs.copies` lanes.
+    fn gadget(&self, gadget: Gadget, runs: Runs) -> Price {
+        let gates = runs.times * gadget.gates;
+        Price {
+            exchanges: runs.times * gadget.layers,
+            loop_exchanges: 0.0,
+            ands: runs.times * runs.copies * gadget.ands,
+            gates,
+            processor_s: gates * (SECONDS_A_GATE + runs.copies * SECONDS_A_GATE_LANE),
+        }
+    }
+
+    fn scalar(&self, op: &Op, result: Var, lanes: f64) -> Gadget {
+        let operands = op.operands();
+        let bits = self.bits(&[result]);
+        if matches!(op, Op::Random) {
+            return Gadget::local(bits);
+        }
+        if !self.any_shared(&operands) {
+            return Gadget::default();
+        }
+        match *op {
+            // Zeroing it where it is not released, and opening it.
+            Op::Declassify { .. } => Gadget::new(2.0, bits),
+            Op::Less(_) => self.comparison(self.bits(&operands) / 2.0, lanes),
+            Op::Equal(left, _) => Gadget::new(levels(self.bits(&[left]) as u64), self.bits(&[left])),
+            Op::Select { condition, .. } if self.any_shared(&[condition]) => Gadget::new(1.0, bits),
+            Op::Select { .. } => Gadget::local(3.0 * bits),
+            Op::Binary(Binary::Xor, ..) => Gadget::local(bits),
+            Op::Binary(Binary::And | Binary::Or, left, right) => {
+                let is_product = self.any_shared(&[left]) && self.any_shared(&[right]);
+                if is_product { Gadget::new(1.0, bits) } else { Gadget::local(bits) }
+            }
+            Op::Binary(Binary::ShiftLeft | Binary::ShiftRight, _, amount) if !self.any_shared(&[amount]) => {
+                Gadget::local(3.0 * bits * levels(bits as u64))
+            }
+            Op::Binary(binary, ..) => {
+                Gadget::arithmetic(binary, self.compiled.program[result].ty.scalar, self.shape, whole(lanes))
+            }
+            _ => Gadget::default(),
+        }
+    }
+
+    fn comparison(&self, bits: f64, lanes: f64) -> Gadget {
+        let lanes = whole(lanes);
+        Gadget::of(self.shape.comparison(bits as usize, lanes, 0), self.shape, lanes)
+    }
+
+    fn any_shared(&self, variables: &[Var]) -> bool {
+        variables.iter().any(|&var| !self.compiled.mechanism(var).is_clear())
+    }
+
+    fn bits(&self, variables: &[Var]) -> f64 {
+        variables.iter().map(|&var| f64::from(self.compiled.program[var].ty.scalar.bits())).sum()
+    }
+}
+
+/// A number of lanes that a circuit could have.
+fn whole(lanes: f64) -> usize {
+    lanes.clamp(1.0, BIDS_MAX as f64) as usize
+}

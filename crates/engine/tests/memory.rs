@@ -1,0 +1,58 @@
+//! The estimate of memory against what the engine allocates. It counts the whole process, so this is its only test.
+
+#![cfg(test)]
+
+mod loops;
+
+use bulkhead_compiler::{Network, Options, compile};
+use bulkhead_engine::Engine;
+use bulkhead_primitives::Window;
+use bulkhead_sharing::InTheClear;
+use futures::executor::block_on;
+use peak_alloc::PeakAlloc;
+
+#[global_allocator]
+static ALLOCATOR: PeakAlloc = PeakAlloc;
+
+#[test]
+fn the_estimate_of_memory_is_within_a_factor_of_two() {
+    let far = Network { round_trip_micros: 60_000, megabits_per_second: 1_000 };
+    let mut wrong = Vec::new();
+    for (source, auctions, bids) in [
+        (include_str!("loops/greedy.bh"), 1, 200),
+        (include_str!("loops/greedy.bh"), 1, 2_000),
+        (include_str!("loops/greedy.bh"), 250, 200),
+        (include_str!("loops/pairs.bh"), 250, 12),
+        (include_str!("loops/blend.bh"), 1, 20),
+        (include_str!("loops/until_full.bh"), 250, 200),
+        (include_str!("loops/running_cap.bh"), 250, 200),
+        (include_str!("../../../examples/lane.bh"), 250, 200),
+        (include_str!("../../../examples/capacity.bh"), 250, 200),
+    ] {
+        for network in [Network::default(), far] {
+            let engine =
+                Engine::new(compile(source, Options { network, ..Options::default() }).unwrap().into());
+            let batch =
+                engine.batch_of(&loops::even_workload(&engine, auctions, bids), Window::first(0)).unwrap();
+
+            let before = ALLOCATOR.current_usage();
+            ALLOCATOR.reset_peak_usage();
+            block_on(engine.clear(&batch, &mut InTheClear::default())).unwrap();
+            let allocated = (ALLOCATOR.peak_usage() - before) as u64;
+
+            // A round in which every stream has such a batch.
+            let streams = usize::from(engine.streams());
+            let bids: Vec<_> = batch.inputs.iter().map(|bids| streams * bids.senders.len()).collect();
+            let estimate = engine.estimate(streams * auctions as usize, &bids).remove(0);
+            let estimated = estimate.memory_bytes / streams as u64;
+            let name = &engine.interface().name;
+            let line =
+                format!("{name}, {auctions} auctions, {bids:?}, {network:?}: {estimated} for {allocated}");
+            println!("{line}");
+            if estimated > 2 * allocated || allocated > 2 * estimated {
+                wrong.push(line);
+            }
+        }
+    }
+    assert!(wrong.is_empty(), "{wrong:#?}");
+}
