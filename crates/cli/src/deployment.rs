@@ -3,11 +3,11 @@
 use crate::{
     files,
     rule::{Selection, split},
-    values::size,
+    values::{seconds, size},
 };
 use anyhow::Result;
 use bulkhead_deployment::sizing;
-use bulkhead_engine::Engine;
+use bulkhead_engine::{Budget, Engine};
 use bulkhead_language::{Source, interface::Interface};
 use bulkhead_primitives::{Party, PublicKey};
 use bulkhead_protocol::{
@@ -15,7 +15,7 @@ use bulkhead_protocol::{
     operator::Policy,
 };
 use bulkhead_sharing::Shape;
-use std::{path::Path, sync::Arc};
+use std::{path::Path, sync::Arc, time::Duration};
 
 /// Bidders for a deployment that has none yet, each with its role's default quota.
 pub fn first_bidders(program: &Program, keys: Vec<(Party, PublicKey)>) -> Vec<Bidder> {
@@ -43,6 +43,10 @@ pub struct Compilation {
     /// Below 256MiB, rounds are also cleared in batches of this size [default: an eighth of --memory, up to 1GiB]
     #[arg(long, value_name = "SIZE", value_parser = size)]
     pub auction_budget: Option<u64>,
+    /// The time that one auction may take on the declared network. No party is admitted whose slots could make one
+    /// slower [default: the --period of `admin deploy`, but at least 60; or else 600]
+    #[arg(long, value_name = "SECONDS", value_parser = seconds)]
+    pub auction_time: Option<Duration>,
 }
 
 /// A program that has compiled.
@@ -80,7 +84,8 @@ impl Compilation {
         let usual_bytes = sizing::memory_for_a_shard(Policy::default().memory_bytes(), workers, shards);
         let memory_bytes = self.memory.unwrap_or(usual_bytes);
         let budget_bytes = self.auction_budget.unwrap_or(sizing::default_auction_budget(memory_bytes));
-        let most_bids = rule.engine.most_bids_within(budget_bytes);
+        let time = self.auction_time.unwrap_or(sizing::default_auction_time(None));
+        let most_bids = rule.engine.most_bids_within(Budget { memory_bytes: budget_bytes, time });
         let batch_bytes = budget_bytes.min(bulkhead_deployment::BATCH_BYTES_MAX);
         let program = bulkhead_deployment::describe(name, &rule.source, &rule.engine, shards, shape);
         let capacity = sizing::capacity(&program.form, memory_bytes, budget_bytes);

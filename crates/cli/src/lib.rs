@@ -6,6 +6,7 @@
 
 mod access;
 pub mod commands;
+mod cost;
 mod deployment;
 pub mod files;
 pub mod home;

@@ -6,7 +6,7 @@
 pub mod sizing;
 
 use bulkhead_compiler::compile;
-use bulkhead_engine::Engine;
+use bulkhead_engine::{Budget, Engine};
 use bulkhead_language::{Diagnostic, Source, interface, scalar::Scalar};
 use bulkhead_primitives::{Digest, Party, codec};
 use bulkhead_protocol::{
@@ -16,15 +16,17 @@ use bulkhead_protocol::{
     motion::Program,
 };
 use bulkhead_sharing::Shape;
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
+
+pub use bulkhead_engine::BATCH_BYTES_MAX;
 
 /// Names this release's circuits. It is the hash of all that a worker is built from: see `build.rs`.
 pub const CIRCUITS_HASH: Digest = Digest(*include_bytes!(concat!(env!("OUT_DIR"), "/circuits_hash")));
 
 /// The memory that one auction may take, unless the operators state another budget.
 pub const AUCTION_BUDGET_BYTES: u64 = 1 << 30;
-/// The memory that one batch takes, unless the budget for an auction is smaller.
-pub const BATCH_BYTES_MAX: u64 = 256 << 20;
+/// The same for its time, where windows are closed by hand.
+pub const AUCTION_TIME: Duration = Duration::from_secs(600);
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
@@ -49,7 +51,9 @@ pub fn describe(name: &str, source: &str, engine: &Engine, shards: u16, shape: S
         shards,
         shape,
         capacity: Capacity::UNLIMITED,
-        max_auction_bids: Some(engine.most_bids_within(AUCTION_BUDGET_BYTES)),
+        max_auction_bids: Some(
+            engine.most_bids_within(Budget { memory_bytes: AUCTION_BUDGET_BYTES, time: AUCTION_TIME }),
+        ),
         batch_bytes: BATCH_BYTES_MAX,
     }
 }

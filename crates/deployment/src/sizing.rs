@@ -8,7 +8,10 @@ use bulkhead_protocol::{
     limits::{Capacity, Quota},
     motion::Program,
 };
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 /// A sheet's entries in the index and the books stay in memory, for each of the seven operators that its party may
 /// have sent other sheets, and in both open rounds. This is four times that, so that they take a quarter at most.
@@ -36,6 +39,11 @@ pub fn memory_for_a_shard(worker_bytes: u64, workers: usize, shards: u16) -> u64
 
 pub fn default_auction_budget(memory_bytes: u64) -> u64 {
     (memory_bytes / 8).min(crate::AUCTION_BUDGET_BYTES)
+}
+
+/// One window. Short windows are mostly for trials, where an auction that overruns does less harm than a lack of slots.
+pub fn default_auction_time(period: Option<Duration>) -> Duration {
+    period.map_or(crate::AUCTION_TIME, |period| period.max(Duration::from_secs(60)))
 }
 
 /// What so much memory for one shard pays for. An auction may take a quarter of it, so a larger budget needs more.

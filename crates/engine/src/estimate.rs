@@ -1,6 +1,6 @@
 //! What a stage will cost, and which shape of circuit makes that least.
 
-use crate::{BATCH_BYTES_MAX, Batch, Cleared, Engine, Error, Price, Seat, Shape};
+use crate::{BATCH_BYTES_MAX, Batch, Cleared, Engine, Error, Price, Seat, Shape, price::PENDING_GATE_BYTES};
 use bulkhead_circuit::PENDING_GATES;
 use bulkhead_compiler::{Compiled, Network};
 use bulkhead_language::{
@@ -37,8 +37,6 @@ const SAMPLE_AUCTIONS_MAX: u64 = 1 << 9;
 const DRY_RUN_SECONDS_MAX: f64 = 0.5;
 /// Making up a bid, and reading it in, for each of its bytes.
 const SECONDS_A_BID_BYTE: f64 = 3e-8;
-/// A gate that waits to be run, with its places in the circuit's tables.
-const PENDING_GATE_BYTES: f64 = 260.0;
 /// A footprint is meant never to be too low, and is usually about this many times too high.
 const FOOTPRINT_SLACK: f64 = 6.0;
 

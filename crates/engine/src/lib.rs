@@ -35,7 +35,7 @@ pub use estimate::Estimate;
 pub use footprint::Footprint;
 pub use forecast::Forecast;
 pub use layout::Sizes;
-pub use price::{Budget, Price};
+pub use price::{Budget, Price, WorstCase};
 pub use rehearsal::{Rehearsal, rehearse, rehearse_with};
 
 use bulkhead_compiler::{Compiled, Network};

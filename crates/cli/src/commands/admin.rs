@@ -3,13 +3,14 @@ mod limits;
 use super::status::describe_circuits;
 use crate::{
     access::{self, Access},
+    cost,
     deployment::Compilation,
     tables,
     values::{seconds, size},
 };
 use anyhow::{Context, Result, ensure};
 use bulkhead_client::Admin;
-use bulkhead_deployment::CIRCUITS_HASH;
+use bulkhead_deployment::{CIRCUITS_HASH, sizing};
 use bulkhead_harness::record::PublicRecord;
 use bulkhead_host::Host;
 use bulkhead_language::interface::Interface;
@@ -192,21 +193,38 @@ impl Office {
                 if compilation.memory.is_none() {
                     compilation.memory = Some(self.memory_for_a_shard(&compilation).await);
                 }
+                let time =
+                    *compilation.auction_time.get_or_insert(sizing::default_auction_time(clock.period));
                 let rule = compilation.compile_file(&file)?;
                 let name = name.unwrap_or_else(|| rule.interface().name.clone());
                 let program = compilation.describe(&name, &rule, access::most_workers(self.admin.cluster()));
+                let most_bids = program.max_auction_bids.unwrap_or(u64::MAX);
                 ensure!(
-                    program.max_auction_bids != Some(0),
-                    "one auction may exceed the budget whatever its bids; shorten the program's ranges, or raise --auction-budget"
+                    most_bids > 0,
+                    "one auction may exceed the budget whatever its bids; shorten the program's ranges, or raise \
+                     --auction-budget or --auction-time"
                 );
+                if rule.engine.auction_time(most_bids.saturating_add(1)) > time {
+                    eprintln!(
+                        "An auction of more than {most_bids} bids could take over {} s on the declared network, so \
+                         the parties' slots may add up to no more.",
+                        time.as_secs_f64()
+                    );
+                }
                 let done = format!("deployed `{name}`, program {}", program.hash);
                 self.enact(Change::Deploy { program: program.into(), schedule: self.schedule(&clock, 0)? })
                     .await?;
                 Ok(done)
             }
-            Action::Admit { deployment, bidders, quota } => self.admit(&deployment, &bidders, quota).await,
+            Action::Admit { deployment, bidders, quota } => {
+                let done = self.admit(&deployment, &bidders, quota).await?;
+                self.warn_of_overrun(&deployment).await?;
+                Ok(done)
+            }
             Action::Limit { deployment, parties, quota, memory } => {
-                self.limit(&deployment, &parties, quota, memory).await
+                let done = self.limit(&deployment, &parties, quota, memory).await?;
+                self.warn_of_overrun(&deployment).await?;
+                Ok(done)
             }
             Action::Revoke { deployment, party: name } => {
                 let (deployment, interface) = self.find(&deployment).await?;
@@ -233,6 +251,7 @@ impl Office {
                 let (deployment, _) = self.find(&deployment).await?;
                 let schedule = self.schedule(&clock, round.unwrap_or(deployment.first_open().round))?;
                 self.enact(Change::Reschedule { deployment: deployment.id, schedule }).await?;
+                self.warn_of_overrun(&deployment.program.name).await?;
                 Ok("rescheduled".into())
             }
             Action::Close { deployment: name, round, stage } => {
@@ -282,6 +301,14 @@ impl Office {
         let circuits = current.next(CIRCUITS_HASH, network);
         self.enact(Change::MoveCircuits { deployment: deployment.id, circuits }).await?;
         Ok(format!("moved `{name}` to the circuits with {}", describe_circuits(&circuits)))
+    }
+
+    async fn warn_of_overrun(&self, name: &str) -> Result<()> {
+        let (deployment, _) = self.find(name).await?;
+        if let Some(reason) = cost::overrun(&bulkhead_deployment::load(&deployment.program)?, &deployment) {
+            eprintln!("warning: {reason}");
+        }
+        Ok(())
     }
 
     async fn enact(&self, change: Change) -> Result<()> {

@@ -37,3 +37,15 @@ fn a_rule_that_would_not_fit_its_window_gets_a_warning_and_is_still_explained() 
     assert!(warning(total_s * 1.1).contains("may not fit its window"));
     assert_eq!(warning(total_s * 2.0), "");
 }
+
+/// The first took minutes, and the second all memory.
+#[test]
+fn rules_that_go_through_pairs_and_triples_are_explained_with_their_worst_case() {
+    for (rule, least_depth) in [("pairs", 10_240 * 10_240), ("triples", 1)] {
+        let path = format!("{}/../engine/tests/loops/{rule}.bh", env!("CARGO_MANIFEST_DIR"));
+        let printed = bulkhead("explain {} --json", &[&path]).succeeds();
+        let cost = serde_json::from_str::<Json>(&printed).unwrap()["cost"].take();
+        assert_eq!(cost["is_upper_bound"], false);
+        assert!(cost["full_slots"]["depth"].as_u64().unwrap() >= least_depth, "{cost}");
+    }
+}

@@ -114,8 +114,24 @@ pub struct Cost {
     pub depth: u64,
     /// By each operator, to compute.
     pub sent_bytes: u64,
+    /// In which each operator computes, apart from the bids themselves and the prepared products.
+    pub memory_bytes: u64,
     /// Of the stage that takes longest.
     pub wait: Wait,
+    /// Whether the program is too large to try, so that these figures are bounds and no estimates.
+    pub is_upper_bound: bool,
+    pub full_slots: FullSlots,
+}
+
+/// The most that one auction takes in any stage, if so many members of each family fill every slot.
+#[derive(Debug, Clone, Copy, Default, Serialize)]
+pub struct FullSlots {
+    pub members: u64,
+    /// Of the input that has most.
+    pub bids: u64,
+    pub depth: u64,
+    pub memory_bytes: u64,
+    pub total_s: f64,
 }
 
 /// From a close to a verified result at a bidder. The whole is the sum of the three parts.

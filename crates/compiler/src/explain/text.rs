@@ -1,6 +1,6 @@
 //! An explanation for a terminal.
 
-use super::{Cost, Explanation, Sent, Variable, Wait};
+use super::{Cost, Explanation, FullSlots, Sent, Variable, Wait};
 use std::{collections::BTreeSet, fmt};
 
 impl Explanation {
@@ -80,10 +80,33 @@ impl fmt::Display for Sent {
 
 impl fmt::Display for Cost {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let Self { auctions, bids, and_gates, depth, sent_bytes, wait, .. } = *self;
-        let megabytes = sent_bytes as f64 / 1e6;
+        let Self { auctions, bids, and_gates, depth, wait, full_slots, .. } = *self;
+        let sent_mb = self.sent_bytes as f64 / 1e6;
+        let memory_mb = self.memory_bytes as f64 / 1e6;
+        if self.is_upper_bound {
+            f.write_str("This program is too large to try, so these figures are upper bounds. ")?;
+        }
         write!(f, "For {auctions} auctions of {bids} bids: {and_gates} AND gates, in {depth} exchanges ")?;
-        write!(f, "among the operators. Each operator sends {megabytes:.1} MB in all. {wait}")
+        write!(f, "among the operators. Each operator sends {sent_mb:.1} MB in all, ")?;
+        write!(f, "and computes in {memory_mb:.1} MB of memory. {wait}\n  {full_slots}")
+    }
+}
+
+impl fmt::Display for FullSlots {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let Self { members, bids, depth, memory_bytes, total_s } = *self;
+        write!(
+            f,
+            "If {members} members of each family fill every slot, an input has {bids} bids in one auction. "
+        )?;
+        if depth == u64::MAX || memory_bytes == u64::MAX {
+            return f.write_str("What that auction takes has no useful bound.");
+        }
+        let memory_mb = memory_bytes as f64 / 1e6;
+        write!(
+            f,
+            "That auction alone takes at most {depth} exchanges, {memory_mb:.1} MB of memory and {total_s:.1} s."
+        )
     }
 }
 

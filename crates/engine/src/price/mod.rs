@@ -12,6 +12,7 @@ use crate::{
     Engine, Shape,
     footprint::{BIDS_MAX, Extent, reads},
 };
+use bulkhead_circuit::PENDING_GATES;
 use bulkhead_compiler::Compiled;
 use bulkhead_language::{
     ir::{Op, Statement, Var},
@@ -32,6 +33,8 @@ const SECONDS_AN_EXCHANGE: f64 = 3e-4;
 const BITS_AN_AND: f64 = 3.0;
 /// About what one layer of wide gates takes, in whole groups.
 const PRODUCTS_A_WIDE_LAYER: f64 = 3e5;
+/// A gate that waits to be run, with its places in the circuit's tables.
+pub const PENDING_GATE_BYTES: f64 = 260.0;
 /// Counts stop growing here, so that none becomes infinite.
 const COUNT_MAX: f64 = 1e30;
 
@@ -40,6 +43,14 @@ const COUNT_MAX: f64 = 1e30;
 pub struct Budget {
     pub memory_bytes: u64,
     /// For each stage, on the network that the program was compiled for.
+    pub time: Duration,
+}
+
+/// The most that one auction takes.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct WorstCase {
+    pub exchanges: u64,
+    pub memory_bytes: u64,
     pub time: Duration,
 }
 
@@ -86,16 +97,32 @@ impl Engine {
     ///
     /// Those are left out since no bidder can add many, and since a price on narrow gates would overstate them tenfold.
     pub fn auction_time(&self, bids: u64) -> Duration {
+        let prices = self.prices(1, bids);
+        prices.iter().map(|price| self.time_of(price, price.loop_exchanges)).max().unwrap_or_default()
+    }
+
+    /// Of the dearest stage of an auction in which no input has more than so many bids.
+    pub fn worst_case(&self, bids: u64) -> WorstCase {
+        let row_bytes = self.footprint(bids).memory_bytes;
+        let mut worst = WorstCase::default();
+        for price in self.prices(1, bids) {
+            let gate_bytes = price.gates.min(PENDING_GATES as f64) * PENDING_GATE_BYTES;
+            worst.exchanges = worst.exchanges.max(price.exchanges as u64);
+            worst.memory_bytes = worst.memory_bytes.max(row_bytes.saturating_add(gate_bytes as u64));
+            worst.time = worst.time.max(self.time_of(&price, price.exchanges));
+        }
+        worst
+    }
+
+    /// Waiting for so many exchanges, sending and computing, one after another.
+    fn time_of(&self, price: &Price, exchanges: f64) -> Duration {
         let network = self.compiled.options.network;
         let exchange_s = f64::from(network.round_trip_micros) / 2e6 + SECONDS_AN_EXCHANGE;
         let peers = (self.interface().committee.size() - 1) as f64;
         let bit_s = peers / (f64::from(network.megabits_per_second.max(1)) * 1e6);
-        let mut longest_s = 0f64;
-        for price in self.prices(1, bids) {
-            let bits = BITS_AN_AND * price.ands_in_whole_groups() + self.wide_products_of(&price);
-            longest_s = longest_s.max(price.loop_exchanges * exchange_s + bits * bit_s + price.processor_s);
-        }
-        Duration::try_from_secs_f64(longest_s).unwrap_or(Duration::MAX)
+        let bits = BITS_AN_AND * price.ands_in_whole_groups() + self.wide_products_of(price);
+        let total_s = exchanges * exchange_s + bits * bit_s + price.processor_s;
+        Duration::try_from_secs_f64(total_s).unwrap_or(Duration::MAX)
     }
 
     /// What a batch's loops take on wide gates, before they go over to narrow ones.

@@ -1,4 +1,5 @@
 use super::*;
+use crate::deployment::Rule;
 use bulkhead_language::Source;
 use bulkhead_protocol::{fixtures, ledger::Ledger, motion::Schedule};
 use bulkhead_workload::Tidewater;
@@ -82,4 +83,43 @@ fn a_quota_that_was_chosen_is_not_lowered_for_newcomers() {
     let chosen = ledger.deployments()[1].quotas(2)[&carriers[0]];
     admit(&mut ledger, &carriers[1..], QuotaOptions::default());
     assert_eq!(ledger.deployments()[1].quotas(2)[&carriers[0]], chosen);
+}
+
+/// A ledger whose deployment 1 is this rule, for operators who are 60 ms apart, with windows of so many seconds.
+fn deployed_far(text: &str, period_s: u64) -> (Ledger, Rule) {
+    let arguments = ["deploy", "--for-rtt-ms", "60", "--for-mbit", "1000"];
+    let compilation = Defaults::parse_from(arguments).compilation;
+    let rule = compilation.compile(Source { path: "rule.bh", text }).unwrap();
+    let program = compilation.describe("rule", &rule, 1).into();
+    let schedule = Schedule { period: Duration::from_secs(period_s), ..Schedule::BY_HAND };
+    let mut ledger = fixtures::ledger(1);
+    enact(&mut ledger, Change::Deploy { program, schedule });
+    (ledger, rule)
+}
+
+fn first_carriers(count: u32) -> Vec<Party> {
+    (0..count).map(|number| Party { role: 0, number }).collect()
+}
+
+/// With 70 slots, one carrier took a round of this rule from 4 s to 175.
+#[test]
+fn no_party_gets_the_slots_to_keep_an_auction_going_beyond_its_time() {
+    let (mut ledger, rule) = deployed_far(include_str!("../../../../../engine/tests/loops/pairs.bh"), 600);
+    let stuffing = QuotaOptions { slots: Some(70), ..QuotaOptions::default() };
+    assert!(plan(&ledger.deployments()[1], &first_carriers(1), stuffing).is_err());
+
+    admit(&mut ledger, &first_carriers(10), QuotaOptions::default());
+    let largest_auction = ledger.deployments()[1].load(0, &[]).largest_auction;
+    assert!(rule.engine.auction_time(largest_auction) <= Duration::from_secs(600));
+}
+
+#[test]
+fn quotas_that_could_overrun_the_window_get_a_warning() {
+    let overrun = |bids: u64| {
+        let (mut ledger, rule) = deployed_far(include_str!("../../../../../../examples/capacity.bh"), 60);
+        admit(&mut ledger, &first_carriers(40), QuotaOptions { bids: Some(bids), ..QuotaOptions::default() });
+        crate::cost::overrun(&rule.engine, &ledger.deployments()[1])
+    };
+    assert_eq!(overrun(10_000), None);
+    assert!(overrun(400_000).unwrap().contains("may not fit its window of 60 s"));
 }
