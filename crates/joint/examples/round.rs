@@ -184,7 +184,9 @@ async fn round(
 
     let meter = Meter::start(operators);
     if !arguments.cold {
-        computations.iter().for_each(|computation| computation.want(&bulkhead_sharing::Usage::of_ands(ands)));
+        computations.iter().for_each(|computation| {
+            computation.want(&bulkhead_sharing::Usage::of_ands(ands), arguments.streams)
+        });
         while computations.iter().any(|computation| computation.ready_ands() < ands) {
             pause(2).await;
         }

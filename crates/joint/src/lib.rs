@@ -170,10 +170,10 @@ impl Computation {
         self.shared.start_afresh(to);
     }
 
-    /// Prepares for so many gates in all, evenly over the streams, in place of whatever was wanted before.
+    /// Prepares for so many gates in all, evenly over the first `streams`, in place of whatever was wanted before.
     /// Operators need not want the same: each joins in whatever t + 1 others are making.
-    pub fn want(&self, usage: &Usage) {
-        let wanted = self.blocks_for(usage);
+    pub fn want(&self, usage: &Usage, streams: u8) {
+        let wanted = self.blocks_for(usage, streams);
         self.shared.with_pool(|pool, turn| pool.want(turn, &wanted));
         self.shared.expected_opened_bytes.store(usage.opened_bits() / 8, Ordering::Relaxed);
     }
@@ -185,8 +185,8 @@ impl Computation {
     }
 
     /// How much of what these gates need is ready, in hundredths.
-    pub fn prepared_percent(&self, usage: &Usage) -> u8 {
-        let needed = self.blocks_for(usage);
+    pub fn prepared_percent(&self, usage: &Usage, streams: u8) -> u8 {
+        let needed = self.blocks_for(usage, streams);
         let pool = self.shared.pool.lock();
         let all: u64 = needed.iter().map(|&(_, blocks)| u64::from(blocks)).sum();
         let ready: u64 =
@@ -194,11 +194,12 @@ impl Computation {
         (100 * ready / all.max(1)) as u8
     }
 
-    fn blocks_for(&self, usage: &Usage) -> Vec<(Series, u32)> {
+    fn blocks_for(&self, usage: &Usage, streams: u8) -> Vec<(Series, u32)> {
         let shape = self.shared.context.shape;
+        let streams = streams.min(shape.streams());
         let mut all = Vec::new();
-        for (template, blocks) in usage.scaled(1, shape.streams().into()).blocks(shape) {
-            all.extend((0..shape.streams()).map(|stream| (Series { stream, template }, blocks)));
+        for (template, blocks) in usage.scaled(1, streams.into()).blocks(shape) {
+            all.extend((0..streams).map(|stream| (Series { stream, template }, blocks)));
         }
         all
     }

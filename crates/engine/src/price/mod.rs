@@ -107,9 +107,11 @@ impl Engine {
         let mut worst = WorstCase::default();
         for price in self.prices(1, bids) {
             let gate_bytes = price.gates.min(PENDING_GATES as f64) * PENDING_GATE_BYTES;
-            worst.exchanges = worst.exchanges.max(price.exchanges as u64);
+            // Commitments are opened before the program runs, and masked outputs after it.
+            let exchanges = price.exchanges + 2.0;
+            worst.exchanges = worst.exchanges.max(exchanges as u64);
             worst.memory_bytes = worst.memory_bytes.max(row_bytes.saturating_add(gate_bytes as u64));
-            worst.time = worst.time.max(self.time_of(&price, price.exchanges));
+            worst.time = worst.time.max(self.time_of(&price, exchanges));
         }
         worst
     }

@@ -2,7 +2,7 @@
 
 use crate::{
     NOBODY,
-    cluster::{Cluster, circuit_ands, simulate},
+    cluster::{Cluster, circuit_ands, shape, simulate},
     is_claim, is_products,
 };
 use bulkhead_joint::wire::{Message, Part};
@@ -162,7 +162,9 @@ fn products_shown_to_two_honest_operators_only_stop_nobody() {
             }
             cluster.start(0..7);
             (0..7).for_each(|operator| {
-                cluster.operator(operator).want(&bulkhead_sharing::Usage::of_ands(circuit_ands()))
+                cluster
+                    .operator(operator)
+                    .want(&bulkhead_sharing::Usage::of_ands(circuit_ands()), shape().streams())
             });
             world.sleep(Duration::from_millis(100)).await;
             assert!(

@@ -2,7 +2,7 @@
 
 use crate::{
     NOBODY,
-    cluster::{circuit_ands, simulate},
+    cluster::{circuit_ands, shape, simulate},
     is_claim, is_products,
 };
 use bulkhead_joint::wire::{Message, Part};
@@ -56,7 +56,9 @@ fn a_pool_that_is_made_ahead_needs_no_more_blocks() {
     simulate(Seven, 3, |cluster, world| async move {
         cluster.start(0..7);
         // Three who want it are enough to draw the others in.
-        (0..3).for_each(|operator| cluster.operator(operator).want(&Usage::of_ands(circuit_ands())));
+        (0..3).for_each(|operator| {
+            cluster.operator(operator).want(&Usage::of_ands(circuit_ands()), shape().streams())
+        });
         world.sleep(5 * SECOND).await;
         assert!((0..7).all(|operator| cluster.operator(operator).ready_ands() >= circuit_ands()));
         cluster.take_sent();
@@ -67,10 +69,26 @@ fn a_pool_that_is_made_ahead_needs_no_more_blocks() {
 }
 
 #[test]
+fn nothing_is_prepared_for_streams_that_have_no_auction() {
+    simulate(Seven, 4, |cluster, world| async move {
+        cluster.start(0..7);
+        let one_block = Usage::of_ands(shape().block_ands());
+        for operator in 0..7 {
+            cluster.operator(operator).want(&one_block, 1);
+        }
+        world.sleep(5 * SECOND).await;
+        assert_eq!(cluster.operator(0).ready_ands(), shape().block_ands());
+        assert_eq!(cluster.operator(0).prepared_percent(&one_block, 1), 100);
+    });
+}
+
+#[test]
 fn a_pool_that_runs_dry_after_two_have_died_is_refilled() {
     simulate(Seven, 4, |cluster, world| async move {
         cluster.start(0..7);
-        (0..7).for_each(|operator| cluster.operator(operator).want(&Usage::of_ands(circuit_ands() / 2)));
+        (0..7).for_each(|operator| {
+            cluster.operator(operator).want(&Usage::of_ands(circuit_ands() / 2), shape().streams())
+        });
         world.sleep(5 * SECOND).await;
         cluster.kill(0);
         cluster.kill(3);
@@ -82,14 +100,20 @@ fn a_pool_that_runs_dry_after_two_have_died_is_refilled() {
 fn proofs_stop_when_everyone_is_back() {
     simulate(Seven, 5, |cluster, world| async move {
         cluster.start(0..6);
-        (0..6).for_each(|operator| cluster.operator(operator).want(&Usage::of_ands(circuit_ands() / 4)));
+        (0..6).for_each(|operator| {
+            cluster.operator(operator).want(&Usage::of_ands(circuit_ands() / 4), shape().streams())
+        });
         world.sleep(5 * SECOND).await;
         cluster.start([6]);
         world.sleep(5 * SECOND).await;
-        (0..7).for_each(|operator| cluster.operator(operator).want(&Usage::of_ands(circuit_ands())));
+        (0..7).for_each(|operator| {
+            cluster.operator(operator).want(&Usage::of_ands(circuit_ands()), shape().streams())
+        });
         world.sleep(5 * SECOND).await;
         cluster.take_sent();
-        (0..7).for_each(|operator| cluster.operator(operator).want(&Usage::of_ands(2 * circuit_ands())));
+        (0..7).for_each(|operator| {
+            cluster.operator(operator).want(&Usage::of_ands(2 * circuit_ands()), shape().streams())
+        });
         world.sleep(5 * SECOND).await;
         let sent = cluster.take_sent();
         assert!(sent.iter().any(|(_, _, message)| is_products(message)));
@@ -128,7 +152,9 @@ fn a_peer_asks_at_once_for_what_an_old_link_lost() {
     let finish = |is_told: bool| {
         simulate(Seven, 9, |cluster, world| async move {
             cluster.start(0..5);
-            (0..5).for_each(|operator| cluster.operator(operator).want(&Usage::of_ands(circuit_ands())));
+            (0..5).for_each(|operator| {
+                cluster.operator(operator).want(&Usage::of_ands(circuit_ands()), shape().streams())
+            });
             world.sleep(5 * SECOND).await;
             cluster.tamper(|_, from, to, message| ((from, to) != (0, 1)).then_some(message));
             let result = cluster.evaluate(0..5);

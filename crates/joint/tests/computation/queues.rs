@@ -79,7 +79,7 @@ fn links_are_warmed_only_for_a_large_round_on_a_slow_network_and_not_for_long() 
             cluster.declare(network);
             cluster.start([0]);
             let computation = cluster.operator(0);
-            computation.want(&Usage::of_ands(ands));
+            computation.want(&Usage::of_ands(ands), shape().streams());
             let start = async {
                 world.sleep(Duration::from_millis(starts_after)).await;
                 cluster.streams(0)

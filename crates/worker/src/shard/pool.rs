@@ -56,7 +56,12 @@ pub async fn fill(clearing: &Clearing, host: Host, computation: &Computation, ar
     let memory_bytes = clearing.effort.memory_bytes;
     let (post, worker) = (&live.post, &live.post.worker);
     let most_products = memory_bytes / 8 * PRODUCTS_A_BYTE;
-    let want = |usage: &Usage| computation.want(&usage.with_products(usage.products().min(most_products)));
+    // With fewer auctions than streams, the later streams get none.
+    let busy_streams =
+        || u8::try_from(post.listing(&worker.view(), live.window.round).len()).unwrap_or(u8::MAX);
+    let want = |usage: &Usage| {
+        computation.want(&usage.with_products(usage.products().min(most_products)), busy_streams())
+    };
     let mut forecast = Forecast {
         live,
         host: &host,
@@ -85,7 +90,7 @@ pub async fn fill(clearing: &Clearing, host: Host, computation: &Computation, ar
                 wanted.cover(&forecast.usage.scaled(5, 4));
             }
             want(&wanted);
-            let percent = computation.prepared_percent(&forecast.for_all_bids());
+            let percent = computation.prepared_percent(&forecast.for_all_bids(), busy_streams());
             // If the desk has no room for this, it is told at the next review.
             if percent != prepared_percent && live.mailbox.desk.send(Mail::Prepared(percent)).is_ok() {
                 prepared_percent = percent;

@@ -82,7 +82,7 @@ pub struct Lot {
 pub struct Sample {
     pub lot: Lot,
     pub bids: u64,
-    /// Of all streams, if each were as busy as those that have any auction.
+    /// Of the whole shard.
     pub all_bids: u64,
 }
 
@@ -214,7 +214,7 @@ impl Table {
             }
         }
         let bids = lot.lines.iter().map(|lines| lines.lines.len() as u64).sum();
-        let all_bids = (self.bids.iter().sum::<usize>() * streams / stride) as u64;
+        let all_bids = self.bids.iter().sum::<usize>() as u64;
         (bids > 0).then_some(Sample { lot, bids, all_bids })
     }
 
@@ -293,6 +293,12 @@ fn weight(lines: usize, batch_weight: usize, bytes_a_bid: impl Fn(u64) -> u64) -
 
 /// For each stream, how many auctions each of its batches has.
 fn plan(weights: &[usize], streams: usize, batch_weight: usize) -> Vec<Vec<usize>> {
+    // The pool prepares only for the first streams then, one for each auction.
+    if weights.len() <= streams {
+        let mut sizes = vec![vec![1]; weights.len()];
+        sizes.resize(streams, Vec::new());
+        return sizes;
+    }
     let total: usize = weights.iter().sum();
     let batches_a_stream = total.div_ceil(streams * batch_weight).max(1);
     let mut sizes = vec![0; streams * batches_a_stream];
@@ -373,6 +379,12 @@ mod tests {
         assert_eq!(plan(&[], 2, BATCH_WEIGHT), [[0; 0]; 2]);
         assert_eq!(plan(&[6, 2, 2, 2], 2, BATCH_WEIGHT), [[1], [3]]);
         assert_eq!(plan(&[BATCH_WEIGHT / 4; 16], 2, BATCH_WEIGHT), [[4, 4], [4, 4]]);
+    }
+
+    #[test]
+    fn a_few_auctions_take_the_first_streams() {
+        assert_eq!(plan(&[9], 3, BATCH_WEIGHT), [vec![1], vec![], vec![]]);
+        assert_eq!(plan(&[1000, 1, 1], 4, BATCH_WEIGHT), [vec![1], vec![1], vec![1], vec![]]);
     }
 
     #[test]
