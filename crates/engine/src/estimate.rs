@@ -1,7 +1,7 @@
 //! What a stage will cost, and which shape of circuit makes that least.
 
 use crate::{BATCH_BYTES_MAX, Batch, Cleared, Engine, Error, Price, Seat, Shape, price::PENDING_GATE_BYTES};
-use bulkhead_circuit::PENDING_GATES;
+use bulkhead_circuit::{Circuit, PENDING_GATES};
 use bulkhead_compiler::{Compiled, Network};
 use bulkhead_language::{
     interface::{Giver, Input},
@@ -12,7 +12,10 @@ use bulkhead_sharing::{GROUP_BITS, InTheClear, Shape as Layout, Usage};
 use futures::FutureExt;
 use std::{
     collections::BTreeSet,
-    sync::{Arc, atomic::Ordering},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
 };
 
 /// Wide gates need a pool for each template, which is worth keeping only if an exchange takes as long as sending
@@ -35,6 +38,8 @@ const SAMPLE_BIDS_MAX: u64 = 1 << 12;
 const SAMPLE_AUCTIONS_MAX: u64 = 1 << 9;
 /// A dry run is cut down until its [`Price`] is no more than this much of a processor's time.
 const DRY_RUN_SECONDS_MAX: f64 = 0.5;
+/// Wide gadgets can build far more gates than a price says. So a dry run is also given up after so many.
+const DRY_RUN_GATES_MAX: u64 = 2_500_000;
 /// Making up a bid, and reading it in, for each of its bytes.
 const SECONDS_A_BID_BYTE: f64 = 3e-8;
 /// A footprint is meant never to be too low, and is usually about this many times too high.
@@ -51,6 +56,8 @@ pub struct Estimate {
     pub sent_bytes: u64,
     /// After the close, by all streams together, in whole groups.
     pub opened_bits: u64,
+    /// The most turns of loops in a stream, which take time even in the clear.
+    pub turns: u64,
     /// Of the batches that run at once.
     pub memory_bytes: u64,
     pub usage: Usage,
@@ -161,8 +168,9 @@ impl Engine {
 
         // Openings are folded to half their size on any link that is slower than the default.
         let is_folded = self.network.megabits_per_second < Network::default().megabits_per_second;
-        let row_bytes = self.footprint(round.bids).memory_bytes as f64 * round.auctions_a_batch() as f64
-            / FOOTPRINT_SLACK;
+        let footprint = self.footprint(round.bids);
+        let batches_a_stream = round.batches().div_ceil(round.streams);
+        let row_bytes = footprint.memory_bytes as f64 * round.auctions_a_batch() as f64 / FOOTPRINT_SLACK;
         let mut estimates = Vec::new();
         for counts in counts {
             let sent_bits =
@@ -170,9 +178,10 @@ impl Engine {
             let gate_bytes = counts.pending_gates * PENDING_GATE_BYTES;
             estimates.push(Estimate {
                 and_gates: counts.and_gates as u64,
-                exchanges: (counts.exchanges * round.batches().div_ceil(round.streams) as f64) as u64,
+                exchanges: (counts.exchanges * batches_a_stream as f64) as u64,
                 sent_bytes: (sent_bits * peers(&self.compiled) as f64 / 8.0) as u64,
                 opened_bits: counts.opened_bits as u64,
+                turns: footprint.turns.saturating_mul(batches_a_stream),
                 memory_bytes: ((row_bytes + gate_bytes) * round.streams as f64) as u64,
                 usage: counts.usage.with_products(counts.products as u64),
                 is_bound,
@@ -293,6 +302,7 @@ impl Engine {
         count: impl Fn(usize, usize) -> usize,
     ) -> Result<Vec<DryRun>, Error> {
         let mut stages: Vec<DryRun> = Vec::new();
+        let mut gates_left = DRY_RUN_GATES_MAX;
         for stage in (0..=u8::MAX).take(self.interface().stages.len()) {
             let mut batch = self.empty_batch(Window { deployment: 0, round: 0, stage });
             for &weight in weights {
@@ -302,16 +312,18 @@ impl Engine {
             for (auction, ending) in batch.auctions.iter_mut().zip(earlier) {
                 auction.carry = std::mem::take(&mut ending.carry);
             }
-            let engine = Self { most_pending: Arc::default(), ..self.clone() };
+            let meter = Arc::new(Meter { gates_max: Some(gates_left), ..Meter::default() });
+            let engine = Self { meter: meter.clone(), ..self.clone() };
             let mut joint = InTheClear::new(stage.into());
             let endings =
                 engine.clear(&batch, &mut joint).now_or_never().expect("a committee of one never waits")?;
+            gates_left = gates_left.saturating_sub(meter.gates_built.load(Ordering::Relaxed));
             let bidders: BTreeSet<_> = batch.inputs.iter().flat_map(|bids| &bids.senders).collect();
             stages.push(DryRun {
                 joint,
                 endings,
                 bidders: bidders.len(),
-                pending_gates: engine.most_pending.load(Ordering::Relaxed),
+                pending_gates: meter.most_pending.load(Ordering::Relaxed),
             });
         }
         Ok(stages)
@@ -345,6 +357,21 @@ impl Engine {
                 }
             }
         }
+    }
+}
+
+/// What the circuits of a dry run may take, and have taken.
+#[derive(Default)]
+pub(crate) struct Meter {
+    pub gates_max: Option<u64>,
+    gates_built: AtomicU64,
+    most_pending: AtomicU64,
+}
+
+impl Meter {
+    pub fn note(&self, circuit: &Circuit) {
+        self.gates_built.fetch_add(circuit.gates_built(), Ordering::Relaxed);
+        self.most_pending.fetch_max(circuit.most_pending() as u64, Ordering::Relaxed);
     }
 }
 

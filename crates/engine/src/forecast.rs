@@ -3,7 +3,7 @@
 //! It adds up hops, bytes and arithmetic, for a pool that is ready and with t operators dead. journal/137
 //! holds it against measured runs. As with an [`Estimate`], nothing may depend on it being right.
 
-use crate::{Engine, Error, Estimate};
+use crate::{Engine, Error, Estimate, Shape};
 use bulkhead_primitives::Outcome;
 use std::time::Duration;
 
@@ -13,6 +13,8 @@ const HOPS_TO_AGREE: u64 = 5;
 const HOPS_TO_CERTIFY: u64 = 1;
 /// What an operator's processor takes for each bit that it opens, with a few cores at work.
 const NANOS_AN_OPENED_BIT: f64 = 1.5;
+/// And for a turn of a short loop in the clear.
+const NANOS_A_TURN: f64 = 2_000.0;
 /// Signatures, flushes and timers, which do not grow with the round.
 const OVERHEAD: Duration = Duration::from_millis(50);
 /// The auction that shows how large results are has no more bids than this for an input. The rest is scaled.
@@ -60,7 +62,8 @@ impl Engine {
         let bytes_a_peer =
             (estimate.sent_bytes as f64 / peers - estimate.usage.products() as f64 / 8.0).max(0.0);
         let sending_s = bytes_a_peer * living_peers / bytes_a_second;
-        let arithmetic_s = estimate.opened_bits as f64 * NANOS_AN_OPENED_BIT / 1e9;
+        let arithmetic_s =
+            (estimate.opened_bits as f64 * NANOS_AN_OPENED_BIT + estimate.turns as f64 * NANOS_A_TURN) / 1e9;
         // Each bidder gets its results from t + 1 operators at once.
         let share = committee.witnesses() as f64 / committee.size() as f64;
         let delivery_s = delivered_bytes * share / bytes_a_second;
@@ -77,8 +80,8 @@ impl Engine {
         let largest_mean = (0..bids_per_input.len()).map(mean).max().unwrap_or(0) as u64;
         let bids = self.affordable_bids(1, 1, largest_mean.min(SAMPLE_BIDS_MAX)).ok_or(Error::TooLarge)?;
         let thinning = largest_mean.div_ceil(bids.max(1)).max(1) as usize;
-        // Narrow gates give the same results, and are built sooner.
-        let engine = self.clone().with_shape(self.shape.narrowed());
+        // The smallest circuits give the same results, and are built soonest.
+        let engine = self.clone().with_shape(Shape::SMALL);
         let mut stages = Vec::new();
         for run in engine.dry_run(&[1], |input, _| mean(input).div_ceil(thinning))? {
             let bytes = self.bytes_a_bidder(&run.endings[0].outcome)? * run.bidders.max(1);

@@ -63,8 +63,8 @@ pub struct Engine {
     bytes_a_bid: Arc<[OnceLock<u64>; 32]>,
     /// See [`Engine::most_rows_built`].
     most_rows: Arc<AtomicU64>,
-    /// The same for gates that waited to be run at once. A dry run learns its memory from it.
-    most_pending: Arc<AtomicU64>,
+    /// Only a dry run reads it.
+    meter: Arc<estimate::Meter>,
 }
 
 /// No error depends on a secret, so where one operator meets one, all do.
@@ -99,7 +99,7 @@ impl Engine {
             layouts,
             bytes_a_bid: Arc::default(),
             most_rows: Arc::default(),
-            most_pending: Arc::default(),
+            meter: Arc::default(),
         }
     }
 

@@ -300,12 +300,17 @@ impl Office {
         }
         let circuits = current.next(CIRCUITS_HASH, network);
         self.enact(Change::MoveCircuits { deployment: deployment.id, circuits }).await?;
+        self.warn_of_overrun(name).await?;
         Ok(format!("moved `{name}` to the circuits with {}", describe_circuits(&circuits)))
     }
 
     async fn warn_of_overrun(&self, name: &str) -> Result<()> {
         let (deployment, _) = self.find(name).await?;
-        if let Some(reason) = cost::overrun(&bulkhead_deployment::load(&deployment.program)?, &deployment) {
+        let engine = bulkhead_deployment::tuned(
+            &bulkhead_deployment::load(&deployment.program)?,
+            &deployment.circuits(),
+        );
+        if let Some(reason) = cost::overrun(&engine, &deployment) {
             eprintln!("warning: {reason}");
         }
         Ok(())

@@ -103,12 +103,13 @@ impl Engine {
             state,
             carried,
             loop_products_max: self.loop_products_max,
+            gates_max: self.meter.gates_max.unwrap_or(u64::MAX),
         };
         let effects = machine::run(&self.compiled, stage, given, &mut circuit, joint).await?;
         self.most_rows.fetch_max(effects.most_rows as u64, Ordering::Relaxed);
         let secrets = secrets(&effects, &mut circuit);
         circuit.evaluate(&secrets, joint).await;
-        self.most_pending.fetch_max(circuit.most_pending() as u64, Ordering::Relaxed);
+        self.meter.note(&circuit);
         Ok(effects)
     }
 }

@@ -42,6 +42,8 @@ pub struct Given<'a> {
     pub carried: Vec<Data>,
     /// How many products its loops may spend on wide gates.
     pub loop_products_max: u64,
+    /// A dry run is given up once it has built more. A real one never is.
+    pub gates_max: u64,
 }
 
 /// What a stage leaves.
@@ -159,6 +161,9 @@ impl<J: Joint> Machine<'_, J> {
             let results = self.execute(step, &home).await?;
             self.define(&step.statement.results, results, &home);
             self.forget(&step.dying);
+            if self.circuit.gates_built() > self.given.gates_max {
+                return Err(Error::TooLarge);
+            }
             self.circuit.relieve(self.joint).await;
         }
         self.open_if_any(yields).await;

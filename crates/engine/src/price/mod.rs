@@ -42,7 +42,7 @@ const COUNT_MAX: f64 = 1e30;
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Budget {
     pub memory_bytes: u64,
-    /// For each stage, on the network that the program was compiled for.
+    /// For each stage, on the network that the circuits are tuned for.
     pub time: Duration,
 }
 
@@ -118,7 +118,7 @@ impl Engine {
 
     /// Waiting for so many exchanges, sending and computing, one after another.
     fn time_of(&self, price: &Price, exchanges: f64) -> Duration {
-        let network = self.compiled.options.network;
+        let network = self.network;
         let exchange_s = f64::from(network.round_trip_micros) / 2e6 + SECONDS_AN_EXCHANGE;
         let peers = (self.interface().committee.size() - 1) as f64;
         let bit_s = peers / (f64::from(network.megabits_per_second.max(1)) * 1e6);

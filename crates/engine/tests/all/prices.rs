@@ -143,4 +143,9 @@ fn a_program_that_is_too_large_to_run_still_gets_an_estimate() {
     let estimate = ranges.estimate(2_000, &[2_000, 400_000]).remove(0);
     assert!(estimate.is_bound && estimate.exchanges > 200 << 24, "{estimate:?}");
     assert_eq!(ranges.most_rows_built(), 0);
+
+    // On wide gates each of these searches builds a million gates, however few its bids.
+    let search = "left = offers.key_reaching(left, |it| it.loads as u64 * left as u64, |it| it.loads as u32 * left as u32) as u16;";
+    let searches = engine_for(&GREEDY.replace("    output", &(search.repeat(30) + "output")), FAR);
+    assert!(searches.estimate(2_000, &[2_000, 400_000])[0].is_bound);
 }

@@ -34,8 +34,8 @@ use tokio::sync::mpsc;
 
 /// From this long before the close, the table is kept in order all the time.
 const FINAL_STRETCH: Duration = Duration::from_millis(500);
-/// Even a batch of few bids can take this much, since the engine then spends gates to save exchanges.
-const BATCH_BYTES_MIN: u64 = 64 << 20;
+/// Even a batch of few bids can take this much, in gates that save exchanges, or that a loop leaves waiting.
+const BATCH_BYTES_MIN: u64 = 80 << 20;
 
 pub struct Computed {
     pub agreed: Arc<AgreedSet>,
