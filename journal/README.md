@@ -140,3 +140,6 @@ If you read only five, read 01, 40, 71, 100 and 125.
 | --- | --- |
 | [182](182-published-is-not-stored.md) | Published is not stored, and two more ways to lose a result or misplace a bid |
 | [177](177-a-close-that-is-true.md) | A close that is true |
+| [173](173-circuits-that-stopped-every-worker.md) | Circuits that stopped every worker |
+| [174](174-the-price-of-a-loop.md) | The price of a loop |
+| [175](175-an-estimate-that-we-can-afford.md) | An estimate that we can afford |

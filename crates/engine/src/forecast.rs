@@ -40,9 +40,16 @@ impl Forecast {
 impl Engine {
     /// For each stage, of so many auctions with so many bids in all for each input.
     pub fn forecast(&self, auctions: usize, bids_per_input: &[usize]) -> Vec<(Estimate, Forecast)> {
-        let delivered = self.delivered_bytes(auctions, bids_per_input).unwrap_or_default();
+        let estimates = self.estimate(auctions, bids_per_input);
+        // A program that could not be tried once is not tried again.
+        let was_tried = !estimates.iter().any(|estimate| estimate.is_bound);
+        let delivered = if was_tried {
+            self.delivered_bytes(auctions, bids_per_input).unwrap_or_default()
+        } else {
+            Vec::new()
+        };
         let mut stages = Vec::new();
-        for (stage, estimate) in self.estimate(auctions, bids_per_input).into_iter().enumerate() {
+        for (stage, estimate) in estimates.into_iter().enumerate() {
             let forecast = self.wait(&estimate, delivered.get(stage).copied().unwrap_or(0.0));
             stages.push((estimate, forecast));
         }
