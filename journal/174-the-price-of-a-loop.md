@@ -39,7 +39,7 @@ The largest auction that 600 s admit at 60 ms, and the time that the engine's co
 | add, compare and open | 1,519 | 447 |
 | all pairs | 36 | 168 |
 
-- A loop over each sender's own bids was at first priced as if one sender had them all: 2,819 bids were admitted, and took 0.8 s. A group by sender is now bounded by the slots.
+- A loop over each sender's own bids was at first priced as if one sender had them all: only 2,819 bids were admitted, though no sender has over 256. A group by sender is now bounded by the slots.
 - Exchanges outside loops are left out of the budget. Priced on narrow gates, `market` has up to 2,929 in its largest auction, where a dry run counts 192. No bidder can add many.
 - Following loops within loops whose lists all grow takes exponential time. The analysis now gives up, and such a rule has no bound.
 
