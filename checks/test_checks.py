@@ -2,6 +2,8 @@
 
 BULKHEAD_BIN=target/debug python3 -m unittest discover checks
 """
+import contextlib
+import io
 import json
 import os
 import shutil
@@ -12,8 +14,11 @@ import unittest
 from dataclasses import replace
 from datetime import datetime, timezone
 from pathlib import Path
+from unittest import mock
 
 import budget
+import bugs
+import faults
 import history
 import plant
 from history import oracle
@@ -110,6 +115,21 @@ def late_by(early_s):
         doctor.assume(window_s=10, workload=None)
         close_us = doctor.last("closes", round=doctor.last("sent")["round"])["close_us"]
         update(doctor.all("placed", sheet=doctor.sheet), due_us=close_us - int(early_s * history.SECOND_US))
+
+    return doctoring
+
+
+def late_in_the_last_second(share):
+    """So much of the last round was due half a second before a close by the clock, and is out."""
+
+    def doctoring(doctor):
+        round_ = doctor.last("sent")["round"]
+        sheets = [event["sheet"] for event in doctor.all("sent", round=round_)]
+        due_us = doctor.last("closes", round=round_)["close_us"] - history.SECOND_US // 2
+        doctor.assume(window_s=10, workload=None)
+        for sheet in sheets[: int(share * len(sheets))]:
+            doctor.edit("record/*/sheets.jsonl", lambda lines: [line for line in lines if sheet not in line])
+            update(doctor.all("placed", sheet=sheet), due_us=due_us)
 
     return doctoring
 
@@ -242,6 +262,7 @@ DOCTORINGS = [
     ("timely", "due 1.00 s before", late_despite_a_move),
     ("timely", "is not agreed", Doctor.make_late),
     ("timely", "due 1.00 s before", late_by(1)),
+    ("timely", "of its sheets are late", late_in_the_last_second(0.37)),
 ]
 
 
@@ -315,6 +336,40 @@ class HistoryWithState(History):
         by_number = [[round_, auction, auction] for round_, auction in history.read_auctions(copy)]
         budget.write_table(copy / "auctions.csv", [["round", "auction", "order"], *by_number])
         self.assertNotEqual(list(budget.results(copy)), list(budget.results(self.scratch / "workload")))
+
+
+class Schedules(unittest.TestCase):
+    def test_no_run_of_lane_can_end_before_its_last_fault(self):
+        """Even at 60 ms, a quiet machine has the results of `lane` about a second after the close."""
+        for schedule in faults.SCHEDULES:
+            if schedule.rule == "lane" and schedule.window_s:
+                last_close_s = (schedule.rounds - 1) * schedule.window_s
+                starts_s = [start_s for _, _, start_s, _ in schedule.parsed() if start_s is not None]
+                with self.subTest(schedule.name):
+                    self.assertLess(max(starts_s, default=0), last_close_s + 1)
+
+
+class Bugs(unittest.TestCase):
+    def within_no_time(self, is_caught):
+        """What `bugs.py --within 0` prints and returns, if each bug takes a moment."""
+
+        def try_bug(copy, _name):
+            copy.run(["sleep", "0.1"])
+            return is_caught, "a test"
+
+        with (
+            tempfile.TemporaryDirectory() as scratch,
+            mock.patch.object(bugs.Copy, "try_bug", try_bug),
+            mock.patch.object(bugs, "borrow_libraries", lambda tree: tree.mkdir()),
+            mock.patch.object(sys, "argv", ["bugs.py", "--within", "0", "--copies", "2", "--tree", scratch]),
+            contextlib.redirect_stdout(io.StringIO()) as printed,
+        ):
+            code = bugs.main()
+        return printed.getvalue().splitlines()[-1], code
+
+    def test_one_bug_is_tried_however_short_the_time(self):
+        self.assertEqual(self.within_no_time(is_caught=True), ("1 of 1 bugs caught", 0))
+        self.assertEqual(self.within_no_time(is_caught=False), ("0 of 1 bugs caught", 1))
 
 
 class Plants(unittest.TestCase):
