@@ -1,4 +1,7 @@
-"""Draws the README's chart: medians as dots on a logarithmic axis, with a line from the best run to the worst."""
+"""Draws the README's chart: medians as dots on a logarithmic axis, with a line from the best run to the worst.
+
+Beside each wait stands what those same runs cost, since a shorter wait is often bought with more of both.
+"""
 import math
 import statistics
 
@@ -22,50 +25,54 @@ TOGETHER = [
     ("its first working version, two dead", "baseline", "dead"),
     ("MP-SPDZ, all healthy, whole run", "mp-spdz", "flat-out"),
 ]
-COSTS = [
-    ("the central program, no secrecy", "bulkhead", "clear"),
-    ("Bulkhead", "bulkhead", "flat-out"),
-    ("Bulkhead at b497f12", "first-version", "flat-out"),
-    ("its first working version", "baseline", "flat-out"),
-    ("everything secret-shared (--naive)", "bulkhead", "naive"),
-    ("MP-SPDZ", "mp-spdz", "flat-out"),
-]
-WIDTH, LEFT, RIGHT, ROW = 800, 300, 730, 22
+# The heading of each column, its figure, its unit, and where it ends.
+COSTS = [("processor", "cpu_s", "s", 810), ("sent", "sent_mb", "MB", 888)]
+WIDTH, LEFT, RIGHT, ROW = 900, 300, 680, 22
 
 
 def text(x, y, words, extra=""):
     return f'<text x="{x:.0f}" y="{y}" {extra}>{words}</text>'
 
 
-def panel(top, title, rows, runs, figure, unit):
+def panel(top, title, cases, runs):
     """Returns the panel's shapes, and where it ends."""
-    rows = [(label, [value / unit for value in runs[system, case][figure]]) for label, system, case in rows if runs.get((system, case), {}).get(figure)]
+    rows = []
+    for label, system, case in cases:
+        figures = runs.get((system, case), {})
+        if figures.get("result_ms"):
+            rows.append((label, [wait_ms / 1000 for wait_ms in figures["result_ms"]], figures))
     if not rows:
         return [], top
-    low = math.floor(math.log10(min(min(values) for _, values in rows)))
-    high = math.floor(math.log10(max(max(values) for _, values in rows))) + 1
+    low = math.floor(math.log10(min(min(values) for _, values, _ in rows)))
+    high = math.floor(math.log10(max(max(values) for _, values, _ in rows))) + 1
     bottom = top + ROW * (len(rows) + 1)
 
     def x(value):
         return LEFT + (RIGHT - LEFT) * (math.log10(value) - low) / (high - low)
 
     shapes = [text(12, top, title, 'font-weight="bold"')]
+    for heading, _, _, end in COSTS:
+        shapes.append(text(end, top, heading, 'text-anchor="end" fill="#57606a"'))
     for tick in (10.0**power for power in range(low, high + 1)):
         shapes.append(f'<path d="M{x(tick):.0f} {top + 8}V{bottom - 12}" stroke="#e1e4e8"/>')
         shapes.append(text(x(tick), bottom + 2, f"{tick:g} s", 'text-anchor="middle" fill="#57606a"'))
-    for place, (label, values) in enumerate(rows, 1):
+    for place, (label, values, figures) in enumerate(rows, 1):
         y, median, colour = top + ROW * place, statistics.median(values), OURS if label.startswith("Bulkhead") else OTHERS
         shapes.append(text(LEFT - 14, y + 4, label, 'text-anchor="end"'))
         shapes.append(f'<path d="M{x(min(values)):.1f} {y}H{x(max(values)):.1f}" stroke="{colour}" stroke-width="3"/>')
         shapes.append(f'<circle cx="{x(median):.1f}" cy="{y}" r="5" fill="{colour}"/>')
         shapes.append(text(x(max(values)) + 10, y + 4, f"{median:.3g} s"))
+        for _, figure, unit, end in COSTS:
+            if figures.get(figure):
+                shapes.append(text(end, y + 4, f"{statistics.median(figures[figure]):.0f} {unit}", 'text-anchor="end"'))
     return shapes, bottom + 2 * ROW
 
 
 def draw(runs):
     title = "From the close to a verified result (p99): 2,000 auctions, 400,000 bids, 60 ms apart at 1 Gbit/s"
-    apart, top = panel(24, title, APART, runs, "result_ms", 1000)
-    together, top = panel(top, "The same on one machine, with no delay", TOGETHER, runs, "result_ms", 1000)
-    costs, top = panel(top, "Processor time for that round at full speed, no delay, all seven operators together", COSTS, runs, "cpu_s", 1)
-    head = f'<svg xmlns="http://www.w3.org/2000/svg" width="{WIDTH}" height="{top - ROW}" font-family="sans-serif" font-size="13">'
-    return "\n".join([head, '<rect width="100%" height="100%" fill="white"/>', *apart, *together, *costs, "</svg>\n"])
+    apart, top = panel(24, title, APART, runs)
+    together, top = panel(top, "The same on one machine, with no delay", TOGETHER, runs)
+    note = "Medians of the same runs: the processor time of all operators together, and the bytes of the one that sent most."
+    footer = text(12, top - ROW / 2, note, 'fill="#57606a"')
+    head = f'<svg xmlns="http://www.w3.org/2000/svg" width="{WIDTH}" height="{top}" font-family="sans-serif" font-size="13">'
+    return "\n".join([head, '<rect width="100%" height="100%" fill="white"/>', *apart, *together, footer, "</svg>\n"])

@@ -4,8 +4,9 @@
 A patch starts with a `Bug:` line and a `Check:` line, which is the cheapest command that should fail. A bug counts
 as caught only if that command passes without it, and with it builds and then fails a test.
 
-Every run first checks that all the patches still apply. With --within, it then plants as many as it has time for. It
-starts at a place that depends on the commit, so that a slow machine does not skip the same bugs every time.
+Every run first checks that all the patches still apply. With --within, it then plants as many as it has time for, but
+at least one, however long that takes. It starts at a place that depends on the commit, so that a slow machine does not skip
+the same bugs every time.
 """
 import argparse
 import os
@@ -56,14 +57,18 @@ def applies(name):
 class Copy:
     """One copy of the tree, with its own build."""
 
-    def __init__(self, tree, deadline):
+    def __init__(self, tree, deadline, owes_a_verdict):
         self.tree = tree
         self.deadline = deadline
+        # The deadline does not hold until it has one. A slow machine would otherwise pass on no bug at all.
+        self.owes_a_verdict = owes_a_verdict
         self.passes_unharmed = {}
 
     def run(self, command):
         """Raises TimeoutExpired at the deadline, once the command and all that it started have ended."""
-        timeout = None if self.deadline is None else max(0, self.deadline - time.monotonic())
+        timeout = None
+        if self.deadline is not None and not self.owes_a_verdict:
+            timeout = max(0, self.deadline - time.monotonic())
         # A build folder that is shared would put a planted bug into somebody else's binaries.
         environment = {**os.environ, "CARGO_TARGET_DIR": str(self.tree / "target")}
         pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True}
@@ -93,21 +98,22 @@ class Copy:
             return False, f"`{check}` passes"
         return False, f"no test ran:\n{outcome.stderr[-1000:]}"
 
-    def work(self, groups, verdicts):
-        """Takes groups of bugs until there are no more, or no more time."""
+    def work(self, group, groups, verdicts):
+        """Tries its own group of bugs, and then takes others until there are no more, or no more time."""
         borrow_libraries(self.tree)
         while True:
-            try:
-                group = groups.popleft()
-            except IndexError:
-                return
             for name in group:
                 try:
                     caught, how = self.try_bug(name)
                 except subprocess.TimeoutExpired:
                     return
                 verdicts[name] = caught
+                self.owes_a_verdict = False
                 print(f"{'caught' if caught else 'MISSED'} {name}: {how}", flush=True)
+            try:
+                group = groups.popleft()
+            except IndexError:
+                return
 
 
 def grouped_by_check(names):
@@ -140,11 +146,13 @@ def main():
         deadline = time.monotonic() + arguments.within
         groups.rotate(int(subprocess.check_output(["git", "rev-parse", "--short", "HEAD"], cwd=ROOT), 16))
     folder = arguments.tree.resolve()
-    copies = [Copy(folder / str(number), deadline) for number in range(min(arguments.copies, len(groups)))]
+    numbers = range(min(arguments.copies, len(groups)))
+    copies = [Copy(folder / str(number), deadline, owes_a_verdict=number == 0) for number in numbers]
+    first_groups = [groups.popleft() for _ in copies]
     verdicts = {}
     with ThreadPoolExecutor(len(copies)) as pool:
         try:
-            for work in [pool.submit(copy.work, groups, verdicts) for copy in copies]:
+            for work in [pool.submit(copy.work, group, groups, verdicts) for copy, group in zip(copies, first_groups)]:
                 work.result()
         finally:
             # After an error or an interrupt, the other copies start nothing new.
@@ -154,7 +162,7 @@ def main():
     if untried:
         print(f"no time for {len(untried)}: {', '.join(untried)}")
     print(f"{sum(verdicts.values())} of {len(verdicts)} bugs caught")
-    return 0 if all(verdicts.values()) else 1
+    return 0 if verdicts and all(verdicts.values()) else 1
 
 
 if __name__ == "__main__":

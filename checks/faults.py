@@ -102,16 +102,17 @@ SCHEDULES = [
     Schedule("state-and-wipes", "budget", 4, "lie:0 wipe:2@0.1+1 wipe:2.1@14+1 rollback:2@30.1+1", "--workers 3"),
     Schedule("state-and-blackout", "budget", 4, "blackout:all@15.2+3", "--workers 2", many_faulty=True, outage=True),
     # At 60 ms the compiler uses wide gates and folded openings. The computation starts 0.2 s after the close on a
-    # quiet machine and 2 s on a busy one, and lasts for seconds, so the faults are staggered.
-    Schedule("far-kills", "lane", 2, "kill:1@0.6+2 kill:4@2+2 kill:1@16.1+1 kill:4@18+1", FAR),
-    Schedule("far-liar-and-wipes", "lane", 2, "lie:2 wipe:5@0.8+1 wipe:5@17+1", FAR),
+    # quiet machine and 2 s on a busy one, and lasts for seconds, so the faults are staggered. `lane` can be done a second
+    # after its close, so a fault that comes later than that needs another round.
+    Schedule("far-kills", "lane", 3, "kill:1@0.6+2 kill:4@2+2 kill:1@16.1+1 kill:4@18+1 kill:1@30.4+1 kill:4@30.7+1", FAR),
+    Schedule("far-liar-and-wipes", "lane", 3, "lie:2 wipe:5@0.8+1 wipe:5@17+1", FAR),
     Schedule("far-liars-midway", "capacity", 1, "lie:0@0.8 lie:6@2.5", FAR),
     Schedule("far-cold-and-two-faced", "market", 1, "two-faced:3 rollback:1@3+1", f"{FAR} --cold"),
     # Pools are lost just before the seals, so the operators differ on which circuits are prepared.
-    Schedule("far-pools-lost", "lane", 2, "wipe:1@-2+0.5 kill:2@-1.5+0.5 kill:1@12+0.5 kill:2@16+0.5", FAR),
+    Schedule("far-pools-lost", "lane", 3, "wipe:1@-2+0.5 kill:2@-1.5+0.5 kill:1@12+0.5 kill:2@16+0.5", FAR),
     Schedule("far-stalled-twice", "lane", 2, "stall:leader@0 stall:leader@0", FAR),
     Schedule("far-all-killed", "lane", 2, "lie:3 kill:all@1.2+2", FAR, many_faulty=True, outage=True),
-    Schedule("far-blackout", "lane", 1, "blackout:all@1.2+3", FAR, many_faulty=True, outage=True),
+    Schedule("far-blackout", "lane", 2, "blackout:all@1.2+3", FAR, many_faulty=True, outage=True),
     Schedule("far-partitioned", "lane", 2, "partition:1,4,6@-5+10", FAR, many_faulty=True, outage=True, must_move="0"),
     Schedule("far-split-midway", "capacity", 1, "lie:2 partition:0,2,5@2.5+4", FAR, many_faulty=True, outage=True),
     Schedule("far-long-rush", "lane", 1, "lie:5 kill:leader@0", FAR, window_s=60),

@@ -32,6 +32,10 @@ SECOND_US = 1_000_000
 NAME_DIGITS = 16
 NO_HEAD = "0" * NAME_DIGITS
 LEAST_TIME_MAX_S = 15
+# At its real pace a round has 2% of its sheets in its last second. A window of 15 s has half of them there, and
+# `timely` must not excuse them all. In a very small round, a few are always excused.
+LATE_SHARE_MAX = 0.1
+LATE_ALWAYS_EXCUSED = 5
 PROMPT_US = 3 * SECOND_US
 SPEED_RULES = {"timely", "prompt_after_a_power_cut"}
 
@@ -529,10 +533,11 @@ def report_is_true(run):
 @rule
 def timely(run):
     """A bid due 1 s before the scheduled close is agreed, if at most two are faulty or an outage moved the close.
-    Without a clock, every bid is. With at most two faulty, no close moves."""
+    So are nine in ten of such a round's sheets. Without a clock, every bid is. With at most two faulty, no close moves."""
     if not run.conditions.many_faulty:
         yield from (f"the close of round {round_} moved, though five operators were sound" for round_ in run.moved_us)
     is_promised_always = not (run.conditions.many_faulty and run.conditions.window_s)
+    late = Counter()
     for name, sheet in run.sheets.items():
         if name in run.agreed or not sheet.sent:
             continue
@@ -541,6 +546,7 @@ def timely(run):
         round_, due_us = sheet.sent["round"], min(sheet.due_us, default=sheet.sent["at_us"])
         if run.conditions.window_s and (moments := run.workload.get(run.bids[name][0])):
             due_us = min(due_us, run.due_us(round_, max(moments)))
+        late[round_] += 1
         early_us = run.close_us[round_] - due_us
         if early_us >= SECOND_US or not run.conditions.window_s:
             # A client that was itself far behind points to an overloaded machine.
@@ -549,6 +555,10 @@ def timely(run):
                 f"sheet {name}, due {early_us / SECOND_US:.2f} s before the close of round {round_}, is not agreed. "
                 f"Its client sent it {lag_us / SECOND_US:.2f} s after it was due"
             )
+    sent = Counter(sheet.sent["round"] for sheet in run.sheets.values() if sheet.sent)
+    for round_, count in late.items():
+        if count > max(LATE_ALWAYS_EXCUSED, LATE_SHARE_MAX * sent[round_]):
+            yield f"in round {round_}, {count / sent[round_]:.0%} of its sheets are late, {count} of {sent[round_]}"
 
 
 def breaches(run):

@@ -93,9 +93,20 @@ fn by_the_clock_a_bid_that_is_due_after_the_close_is_refused_and_left_out() {
     let history = lines::<Json>(&fs::read_to_string(out.path().join("history.jsonl")).unwrap());
     let count = |event: &str| history.iter().filter(|line| line["event"] == event).count();
     assert_eq!(count("sent"), count("saved") + count("refused"));
-    // On a machine that is slow enough, the window may still be open when it arrives.
-    let is_in = agreed.rows.iter().any(|row| row.at_ms == too_late);
-    assert!(is_in || history.iter().any(|line| line["event"] == "refused" && line["reason"] == "Late"));
+
+    let events = |event: &'static str| history.iter().filter(move |line| line["event"] == event);
+    let in_round_0 = |event| events(event).filter(|line| line["round"] == 0);
+    let due_us = in_round_0("closes").find_map(|line| line["close_us"].as_u64()).unwrap() + 7_000_000;
+    // A machine that stands still for seconds has an outage. Only a close that bidders were told of lets the bid in.
+    if in_round_0("moved").any(|line| line["moved_to_us"].as_u64() >= Some(due_us)) {
+        return;
+    }
+    assert!(agreed.rows.iter().all(|row| row.at_ms != too_late), "the late bid counts");
+    // A client that has read the round's results turns the bid down itself. Other sheets may be late as well.
+    let its_sheet = events("placed").find(|line| line["due_us"] == due_us).map(|line| &line["sheet"]);
+    let is_refused =
+        events("refused").any(|line| Some(&line["sheet"]) == its_sheet && line["reason"] == "Late");
+    assert!(is_refused || count("rejected") == 1, "its sender is not told");
 }
 
 #[test]
