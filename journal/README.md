@@ -143,3 +143,6 @@ If you read only five, read 01, 40, 71, 100 and 125.
 | [173](173-circuits-that-stopped-every-worker.md) | Circuits that stopped every worker |
 | [174](174-the-price-of-a-loop.md) | The price of a loop |
 | [175](175-an-estimate-that-we-can-afford.md) | An estimate that we can afford |
+| [170](170-each-release-as-data.md) | Each release as data |
+| [171](171-a-file-shows-what-it-is.md) | A file shows what it is |
+| [172](172-checks-that-did-not-check.md) | Checks that did not check |
