@@ -140,6 +140,90 @@ fn move_as_two_fall_in(
     Ok(staged.took("shard-inherited"))
 }
 
+/// Operators 5 and 6 say that they serve the shard, and send operator 0's workers nothing. Two of those are lost in
+/// turn, so that no disk has seen every life. Then 5 and 6 fall silent towards everybody, and operator 0 is needed.
+fn lose_two_workers_in_turn(
+    workers: u16,
+    stop: fn(&Cluster, &Member),
+    start: fn(&Cluster, &Member),
+    grace: bool,
+) {
+    let workload = Arbitrary { rounds: 3, auctions: 2, members: 2, ..Arbitrary::default() };
+    let mut scenario = Scenario::calm().deploying(LANE, |interface| workload.generate(interface)).unwrap();
+    scenario.policy.grace = grace;
+    // Round 1 stays open throughout. Once its seals were in the log, a worker could rebuild from those.
+    std::sync::Arc::get_mut(&mut scenario.exchanges[0]).unwrap().period = Duration::from_secs(30);
+    let script = async |cluster: &Cluster| {
+        let world = &cluster.world;
+        let silent: Vec<_> = (0..workers).flat_map(|index| [worker(5, index), worker(6, index)]).collect();
+        let lives = || world.paths().get("shard-rebuilding").copied().unwrap_or(0);
+        until(cluster, || !cluster.history.facts().fates.is_empty()).await;
+        for peer in &silent {
+            for index in 0..workers {
+                world.cut(&cluster.machine(peer), &cluster.machine(&worker(0, index)));
+            }
+        }
+        stop(cluster, &worker(0, 0));
+        until(cluster, || lives() == 1).await;
+        // Round 2 opens in the heir's life, so it may give receipts for that, and its disk is needed too.
+        until(cluster, || !cluster.history.facts().results.is_empty()).await;
+        stop(cluster, &worker(0, 1));
+        if workers == 2 {
+            start(cluster, &worker(0, 0));
+        }
+        until(cluster, || lives() == 2).await;
+        for peer in &silent {
+            cluster.machine(peer).pause();
+        }
+        if workers > 2 {
+            start(cluster, &worker(0, 0));
+        }
+        start(cluster, &worker(0, 1));
+        while !cluster.has_rejoined(OperatorId(0)).await {}
+        until(cluster, || cluster.unfinished_bidders().is_empty()).await;
+        tracing::info!(path = "script-ended");
+        for peer in &silent {
+            cluster.machine(peer).resume();
+        }
+    };
+    let staged = stage(0, Scenario { workers, ..scenario }, script).unwrap();
+    assert_eq!(staged.took("script-ended"), 1);
+    assert!(staged.took("shard-inherited") > 0);
+}
+
+#[test]
+fn a_shard_whose_workers_crash_in_turn_rebuilds_from_their_disks_although_two_peers_keep_silent() {
+    lose_two_workers_in_turn(3, |cluster, worker| cluster.machine(worker).crash(), Cluster::boot, true);
+}
+
+#[test]
+fn so_does_one_that_comes_back_to_its_first_worker_and_after_mere_pauses_it_needs_no_grace_period() {
+    let pause = |cluster: &Cluster, worker: &Member| cluster.machine(worker).pause();
+    let resume = |cluster: &Cluster, worker: &Member| cluster.machine(worker).resume();
+    lose_two_workers_in_turn(2, pause, resume, false);
+}
+
+/// Two operators have no worker, so a shard that had to rebuild would never find five peers.
+#[test]
+fn a_restart_between_a_deployment_and_a_workers_first_write_is_no_lost_disk() {
+    let workload = Arbitrary { rounds: 3, auctions: 2, members: 2, ..Arbitrary::default() };
+    let scenario = Scenario::calm().deploying(LANE, |interface| workload.generate(interface)).unwrap();
+    let script = async |cluster: &Cluster| {
+        for operator in [0, 5, 6] {
+            cluster.machine(&worker(operator, 0)).crash();
+        }
+        until(cluster, || !cluster.bidders.lock().is_empty()).await;
+        cluster.boot(&control(0));
+        cluster.boot(&worker(0, 0));
+        until(cluster, || cluster.unfinished_bidders().is_empty()).await;
+        for operator in [5, 6] {
+            cluster.boot(&worker(operator, 0));
+        }
+    };
+    let staged = stage(0, scenario, script).unwrap();
+    assert_eq!(["shard-restarted", "shard-rebuilding"].map(|path| staged.took(path)), [1, 0]);
+}
+
 /// The first worker gives receipts, but its control node never hears that it has begun.
 #[test]
 fn a_shard_that_moves_is_rebuilt_even_if_nobody_said_that_they_served_it() {

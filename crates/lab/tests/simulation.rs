@@ -46,12 +46,14 @@ fn so_does_one_with_all_640_bidders() {
 
 /// A bidder waited for ever to learn the epoch of a round that the operators had forgotten, or the driver of a
 /// bidder deadlocked. These are two of 42.
+/// Staged in `client`: `a_winner_that_is_away_until_the_ledger_has_forgotten_its_round_still_reads_its_award`.
 #[test]
 fn seeds_26_and_58_still_pass() {
     passes([26, 58]);
 }
 
 /// A restart just after a deployment made shards rebuild although no disk was lost, and too few were left.
+/// Staged in `coming_back`: `a_restart_between_a_deployment_and_a_workers_first_write_is_no_lost_disk`.
 #[test]
 fn seeds_266_and_497_still_pass() {
     passes([266, 497]);
@@ -136,4 +138,11 @@ fn seeds_2005_2967_and_3068_still_pass() {
 fn a_seed_replays_exactly() {
     let run = || simulate(24, Size::Small).unwrap();
     assert_eq!(run(), run());
+}
+
+/// A new control node judged by ages which of two workers was the replaced one, and refused the successor for good.
+/// Staged in `seats`.
+#[test]
+fn seed_2036538_still_passes() {
+    passes([2_036_538]);
 }

@@ -3,7 +3,7 @@
 use crate::{exchange::*, set_reserves, test, test_with, won};
 use bulkhead_client::{Ending, Error, Fate, Focus, Order};
 use bulkhead_primitives::{Epoch, Window};
-use bulkhead_protocol::{admin::Request, bidder::Reply, operator::Policy};
+use bulkhead_protocol::{admin::Request, bidder::Reply, ledger::REMEMBERED_ROUNDS, operator::Policy};
 use serde_json::json;
 use std::{sync::Arc, time::Duration};
 
@@ -64,6 +64,25 @@ fn a_winner_that_has_lost_its_folder_too_gets_an_error_and_the_public_results() 
         let Ending::Result { public, private: None } = &result.ending else { panic!("it is not as it was") };
         assert_eq!(json!(exchange.engine.public(public).unwrap()), json!({"winner": "carrier-0"}));
         assert!(result.is_unreadable);
+    });
+}
+
+/// It has lost its folder, so only the operators can tell it which epoch's keys open its award.
+#[test]
+fn a_winner_that_is_away_until_the_ledger_has_forgotten_its_round_still_reads_its_award() {
+    test(|exchange| async move {
+        set_reserves(&exchange, 500).await;
+        let before = exchange.client(CARRIER).await;
+        assert_eq!(send(&before, offer(0, 400)).await, Fate::Saved);
+        exchange.machine(CARRIER).wipe();
+        drop(before);
+
+        for round in 0..REMEMBERED_ROUNDS + 3 {
+            close(&exchange, round).await;
+        }
+        let after = exchange.client(CARRIER).await;
+        let reading = exchange.world.host().timeout(Duration::from_secs(60), exchange.results(&after)).await;
+        assert_eq!(reading, Some(vec![(0, won(500))]));
     });
 }
 
