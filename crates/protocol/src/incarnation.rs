@@ -27,7 +27,7 @@ impl Scope {
 /// Lives count from 0, which needs no announcement. The log takes only the next number.
 pub type Life = u32;
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Incarnation {
     pub scope: Scope,
     pub life: Life,

@@ -120,10 +120,8 @@ impl Node {
     /// Compares the disk with what the ledger says of our operator. This comes before any vote in an epoch, whether its
     /// first block came from a peer or from the disk: the process that stored the block may have died before it got here.
     pub(super) async fn check_disk(&mut self) -> Result<(), Error> {
-        let role = self.role().await?;
-        let latest = self.ledger.control_announcement(self.seat.me);
-        let has_missed_a_life = latest.is_some_and(|latest| self.vault.contents.announced.has_missed(latest));
-        if has_missed_a_life || !matches!(role, Role::Holder(_)) {
+        self.role().await?;
+        if self.ledger.refutes_disk(self.seat.me, self.folder.id(), &self.vault.contents.announced) {
             // This also ends our grace, so that we do not vote beside a process on a copy of our folder.
             self.distrust_disk().await?;
         }

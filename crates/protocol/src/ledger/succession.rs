@@ -7,8 +7,8 @@
 
 use super::{Entry, Ledger, Rejection, is_next, price::Kind, require};
 use crate::{
-    folder::{Folder, SeatClaim},
-    incarnation::{Incarnation, Scope},
+    folder::{Folder, FolderId, SeatClaim},
+    incarnation::{Announced, Incarnation, Scope},
 };
 use bulkhead_primitives::{Digest, OperatorId, Roster, Signed, codec};
 use bytes::Bytes;
@@ -106,6 +106,15 @@ impl Ledger {
     /// The folder that holds the seat of an operator's control node.
     pub fn control_folder(&self, operator: OperatorId) -> Folder {
         control_folder(self.control_announcement(operator))
+    }
+
+    /// Whether this ledger shows that a control node's disk is not the one on which its operator last lived. Such a node
+    /// gets no grace period.
+    #[must_use]
+    pub fn refutes_disk(&self, operator: OperatorId, folder: FolderId, announced: &Announced) -> bool {
+        let has_missed_a_life =
+            self.control_announcement(operator).is_some_and(|latest| announced.has_missed(latest));
+        has_missed_a_life || self.control_folder(operator).id != folder
     }
 
     /// The folder that holds one of an operator's [worker seats](crate::folder::worker_seat), if any ever has.
