@@ -64,19 +64,22 @@ impl Intake {
         self.took_grace
     }
 
-    /// Takes over the journal of this operator's earlier lives, which were lived on another disk. The caller
-    /// vouches that it has all that they promised, so we no longer know of anything that we lack.
-    pub fn inherit(&mut self, journal: &[Bytes], grace: Option<Duration>, ledger: &Ledger) {
+    /// Takes over the journals of this operator's earlier lives, which were lived on other disks. The caller
+    /// vouches that with our own they have all that was promised, so we no longer know of anything that we lack.
+    pub fn inherit(&mut self, journals: &[Vec<Bytes>], grace: Option<Duration>, ledger: &Ledger) {
         let Some(recovery) = self.recovery.as_mut().filter(|it| it.start == Start::Rebuilding) else {
             return;
         };
-        let Ok(earlier) = Self::open(self.seat.clone(), Start::Fresh, journal, ledger) else { return };
+        let open = |journal: &Vec<Bytes>| Self::open(self.seat.clone(), Start::Fresh, journal, ledger);
+        let Ok(lives) = journals.iter().map(open).collect::<Result<Vec<_>, _>>() else { return };
         recovery.start = Start::Restarted { grace };
-        self.sealing.closed |= earlier.sealing.closed;
-        for (place, sheet) in (0..).zip(earlier.store.sheets()) {
-            let ours = self.keep(sheet.clone());
-            if earlier.book.members.contains(place) && !self.book.members.contains(ours) {
-                self.book.push(ours, self.store.at(ours));
+        for earlier in lives {
+            self.sealing.closed |= earlier.sealing.closed;
+            for (place, sheet) in (0..).zip(earlier.store.sheets()) {
+                let ours = self.keep(sheet.clone());
+                if earlier.book.members.contains(place) && !self.book.members.contains(ours) {
+                    self.book.push(ours, self.store.at(ours));
+                }
             }
         }
         self.advance(ledger);

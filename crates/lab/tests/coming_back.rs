@@ -1,4 +1,5 @@
 //! Sequences of faults that chance seldom finds. Every promise is checked, as in any simulation.
+#![allow(clippy::unwrap_used)]
 
 use bulkhead_client::{Client, Config, Ending, Error, Focus, Published};
 use bulkhead_harness::local::Node;

@@ -180,7 +180,7 @@ impl Follower {
             view: Latest::new(Arc::new(View::new(ledger))),
             control: subscription.link.as_ref().map(|link| link.sender.clone()).into(),
             posts: Default::default(),
-            lives_served: Default::default(),
+            lives_witnessed: Default::default(),
             evidence: Default::default(),
             rummaging: Default::default(),
             counters: Default::default(),

@@ -1,18 +1,23 @@
 //! What all of a worker's tasks share.
 
-use crate::{Config, Error, Health, latest::Latest, memory::Budgets, shard::Post, view::View};
+use crate::{
+    Config, Error, Health,
+    latest::Latest,
+    memory::Budgets,
+    shard::{LifeId, Post},
+    view::View,
+};
 use bulkhead_host::{Host, Sender, Spool, Task};
 use bulkhead_primitives::{DeploymentId, OperatorId, Roster, SecretKey, Signed, Statement, codec};
 use bulkhead_protocol::{
     circuits::{Computing, Cost, Stall},
     feed::{Counters, Report},
-    incarnation::Life,
     ledger::Entry,
 };
 use bulkhead_sharing::Evidence;
 use parking_lot::Mutex;
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::{Arc, Weak},
     time::Duration,
 };
@@ -32,8 +37,8 @@ pub struct Worker {
     pub control: Mutex<Option<Sender>>,
     /// Each lives as long as the task that serves it.
     pub posts: Mutex<BTreeMap<(DeploymentId, u16), Weak<Post>>>,
-    /// For each shard, the latest life in which this process has served it.
-    pub lives_served: Mutex<BTreeMap<(DeploymentId, u16), Life>>,
+    /// Lives for which this disk cannot be an old copy: this process served in them, or began them just after another disk's.
+    pub lives_witnessed: Mutex<BTreeSet<(DeploymentId, u16, LifeId)>>,
     /// Kept until the log names the accused.
     pub evidence: Mutex<BTreeMap<OperatorId, Evidence>>,
     /// Held while looking for what a sibling's shard left on this disk. There are as many of those as shards, and

@@ -226,7 +226,11 @@ impl Driver {
             }
             Input::Inherits(before) => {
                 self.recovery.has_inherited = true;
-                self.intake.inherit(&before.history.journal, Some(Duration::ZERO), &self.ledger);
+                self.intake.inherit(
+                    std::slice::from_ref(&before.history.journal),
+                    Some(Duration::ZERO),
+                    &self.ledger,
+                );
             }
         }
         self.settle();

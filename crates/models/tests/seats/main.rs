@@ -28,7 +28,7 @@ static GENESIS: LazyLock<Ledger> = LazyLock::new(|| ledger(1));
 fn unsigned<T>(statement: T) -> Signed<T> {
     static ANY: LazyLock<Signed<SeatClaim>> =
         LazyLock::new(|| sign(&GENESIS, ME, SeatClaim { seat: worker_seat(""), folder: Folder::FOUNDER }));
-    Signed { statement, signer: ME, signature: ANY.signature.clone() }
+    Signed { statement, signer: ME, signature: ANY.signature }
 }
 
 /// Searches every state, and requires that the runs which matter were among them.

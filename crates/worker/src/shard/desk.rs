@@ -33,8 +33,8 @@ pub enum Mail {
     Sheets(Arc<Account>, Vec<InspectedSheet>, Room),
     MySheets(Arc<Account>, Option<SheetId>, Room),
     Peer(OperatorId, Message, Room),
-    /// The journal that a sibling kept of this window, before the shard moved here, and its grace period.
-    Inherit(Vec<Bytes>, Option<Duration>),
+    /// The journals that siblings kept of this window, before the shard moved here, and the grace period.
+    Inherit(Vec<Vec<Bytes>>, Option<Duration>),
     /// The administrator has closed the window.
     Close,
     /// The clock has reached the window's close.
@@ -206,7 +206,7 @@ impl Clerk {
                     self.intake.offer(known, ledger);
                 }
             }
-            Mail::Inherit(journal, grace) => self.intake.inherit(&journal, grace, ledger),
+            Mail::Inherit(journals, grace) => self.intake.inherit(&journals, grace, ledger),
             Mail::Prepared(percent) => self.intake.note_prepared(percent),
             Mail::Close => self.intake.close(ledger),
             Mail::Due => self.intake.close_by_clock(ledger),

@@ -2,17 +2,20 @@
 //!
 //! A shard that moves arrives on an empty disk, and as a rule rebuilds from five peers within a moment. But if
 //! two operators are faulty already, there may never be five, though nothing was lost: the old disk is still
-//! there. So a worker that has a whole disk for a shard that is no longer its own offers it to the new home,
-//! which then stands where any restarted worker does.
+//! there. So a worker offers what its disk has of a shard that is no longer its own to the new home.
 //!
-//! A process that itself served the life just before the heir's has not restarted since, so its disk cannot be an
-//! old copy. The heir then goes on as after a grace period, even where that is turned off.
+//! The heir asks for the disk that saw the life before its own. If that one had not caught up either, it names the life
+//! that it missed, and the heir asks for that one's disk, and so on back to a whole one. With them all, the heir stands
+//! where any restarted worker does.
+//!
+//! A process that itself lived a life has not restarted since, so its disk cannot be an old copy. If that holds along the
+//! whole chain, the heir goes on as after a grace period, even where that is turned off.
 
 use super::{
     Post,
     archive::{intake_journal, shard_named},
     desk::Mail,
-    life::{Gap, Mark},
+    life::{DiskHistory, Gap, LifeId, Mark},
 };
 use crate::{
     Error,
@@ -21,7 +24,6 @@ use crate::{
 };
 use bulkhead_host::Link;
 use bulkhead_primitives::{DeploymentId, Window, codec};
-use bulkhead_protocol::incarnation::Life;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -31,30 +33,73 @@ const PAUSE: Duration = Duration::from_secs(2);
 const PATIENCE: Duration = Duration::from_secs(10);
 
 /// The heir's answer to an offer.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Need {
-    /// Its life has not begun, or it has the journals and will need them again if it restarts before it is whole.
-    #[default]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+enum Need {
     Unknown,
     Nothing,
-    DiskThatSaw(Gap),
+    DiskThatSaw(LifeId),
 }
 
 /// The records of each window's intake.
 type Estate = BTreeMap<Window, Vec<Bytes>>;
 
-/// Offers what this disk has of a shard, until its new home needs nothing that it could give.
+/// One disk's answer to [`Need::DiskThatSaw`].
+#[derive(Serialize, Deserialize)]
+struct Bequest {
+    estate: Estate,
+    gap: Gap,
+    /// The disk cannot be an old copy.
+    is_current: bool,
+}
+
+/// How far an heir has got.
+#[derive(Default)]
+pub enum Inheritance {
+    /// Its life has not begun, or it has the journals and will need them again if it restarts before it is whole.
+    #[default]
+    Idle,
+    Needless,
+    Gathering(Chain),
+}
+
+/// The disks of the lives after `wanted`.
+pub struct Chain {
+    wanted: LifeId,
+    own: DiskHistory,
+    estates: Vec<Estate>,
+    are_current: bool,
+}
+
+impl Inheritance {
+    fn need(&self) -> Need {
+        match self {
+            Self::Idle => Need::Unknown,
+            Self::Needless => Need::Nothing,
+            Self::Gathering(chain) => Need::DiskThatSaw(chain.wanted),
+        }
+    }
+}
+
+fn has_witnessed(worker: &Worker, deployment: DeploymentId, index: u16, life: LifeId) -> bool {
+    worker.lives_witnessed.lock().contains(&(deployment, index, life))
+}
+
+/// Offers what this disk has of a shard, until its new home needs nothing.
 pub async fn bequeath(worker: Arc<Worker>, deployment: DeploymentId, index: u16) -> Result<(), Error> {
     worker.host.sleep(PAUSE).await;
     let Some(mark) = Mark::left_behind(&worker, deployment, index).await? else { return Ok(()) };
-    let served = worker.lives_served.lock().get(&(deployment, index)).copied();
     loop {
         match worker.host.timeout(PATIENCE, offer(&worker, deployment, index)).await.flatten() {
-            Some((Need::DiskThatSaw(gap), mut link)) if mark.has_seen(gap) => {
-                link.sender.send(codec::encode(&(served, estate(&worker, deployment, index).await?)));
-                worker.host.timeout(PATIENCE, link.receiver.recv()).await;
+            Some((Need::DiskThatSaw(life), mut link)) => {
+                // Otherwise it may need this disk later in the chain.
+                if let Some(gap) = mark.history.gap_after(life) {
+                    let estate = estate(&worker, deployment, index).await?;
+                    let is_current = has_witnessed(&worker, deployment, index, life);
+                    link.sender.send(codec::encode(&Bequest { estate, gap, is_current }));
+                    worker.host.timeout(PATIENCE, link.receiver.recv()).await;
+                }
             }
-            Some((Need::DiskThatSaw(_) | Need::Nothing, _)) => return Ok(()),
+            Some((Need::Nothing, _)) => return Ok(()),
             Some((Need::Unknown, _)) | None => {}
         }
         worker.host.sleep(PAUSE).await;
@@ -79,29 +124,63 @@ async fn estate(worker: &Worker, deployment: DeploymentId, index: u16) -> Result
 }
 
 impl Post {
+    /// A life has begun on a disk with this history.
+    pub(super) fn await_disks(&self, own: &DiskHistory, life: LifeId) {
+        *self.inheritance.lock() = match own.gap() {
+            Gap::Nothing => Inheritance::Needless,
+            Gap::UpTo(wanted) => {
+                let are_current = has_witnessed(&self.worker, self.deployment, self.index, life);
+                Inheritance::Gathering(Chain { wanted, own: own.clone(), estates: Vec::new(), are_current })
+            }
+        };
+    }
+
     /// Answers a sibling's offer.
     pub async fn inherit(&self, mut link: Link) -> Option<()> {
-        let need = *self.need.lock();
+        let need = self.inheritance.lock().need();
         link.sender.send(codec::encode(&need));
         link.receiver.limit_frames(SIBLING_LIMITS.frame_bytes);
-        let (served, mut estate): (Option<Life>, Estate) =
-            codec::decode(&link.receiver.recv().await?).ok()?;
-        let is_current = served.is_some() && served == self.life.get()?.checked_sub(1);
-        let grace = if is_current { Some(Duration::ZERO) } else { self.worker.config.grace };
+        let bequest = codec::decode(&link.receiver.recv().await?).ok()?;
+        let (mut estates, are_current) = self.extend_chain(need, bequest)?;
+        let grace = if are_current { Some(Duration::ZERO) } else { self.worker.config.grace };
         tracing::info!(
             path = "shard-inherited",
             deployment = self.deployment,
             index = self.index,
-            "took over a disk"
+            disks = estates.len(),
+            "took over the journals of earlier lives"
         );
-        // Where the sibling has no journal it promised nothing, or the window is published.
+        // Where a sibling has no journal it promised nothing, or the window is published.
         for (window, mailbox) in self.live.read(Clone::clone) {
-            mailbox.desk.send(Mail::Inherit(estate.remove(&window).unwrap_or_default(), grace)).ok();
-        }
-        let mut now = self.need.lock();
-        if *now == need {
-            *now = Need::Unknown;
+            let journals = estates.iter_mut().filter_map(|estate| estate.remove(&window)).collect();
+            mailbox.desk.send(Mail::Inherit(journals, grace)).ok();
         }
         Some(())
+    }
+
+    /// If this disk ends the chain, gives them all, and whether none can be an old copy.
+    fn extend_chain(&self, asked: Need, bequest: Bequest) -> Option<(Vec<Estate>, bool)> {
+        let mut inheritance = self.inheritance.lock();
+        let Inheritance::Gathering(chain) = &mut *inheritance else { return None };
+        if asked != Need::DiskThatSaw(chain.wanted) {
+            return None;
+        }
+        let Bequest { estate, mut gap, mut is_current } = bequest;
+        // The shard may have been here before, and our own journals are open already.
+        if let Gap::UpTo(life) = gap
+            && let Some(own_gap) = chain.own.gap_after(life)
+        {
+            gap = own_gap;
+            is_current &= has_witnessed(&self.worker, self.deployment, self.index, life);
+        }
+        chain.estates.push(estate);
+        chain.are_current &= is_current;
+        if let Gap::UpTo(life) = gap {
+            chain.wanted = life;
+            return None;
+        }
+        let complete = (std::mem::take(&mut chain.estates), chain.are_current);
+        *inheritance = Inheritance::Idle;
+        Some(complete)
     }
 }

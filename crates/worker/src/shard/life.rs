@@ -4,6 +4,9 @@
 //! synced before the announcement is sent, so a life in the log with a nonce that the disk does not know was
 //! lived elsewhere: on a sibling, or on the disk of which this is an old copy. That is the most that a disk can
 //! tell. A copy taken during the latest life looks whole, which is why even a whole disk recovers from its peers.
+//!
+//! A disk that is not whole still knows which lives it saw, and which it missed just before them. So the disks of a
+//! shard that has moved several times form a chain, back to one that was whole (`inheritance`).
 
 use crate::{Error, worker::Worker};
 use bulkhead_host::Journal;
@@ -26,14 +29,71 @@ enum Note {
     Missed([u8; 16]),
 }
 
-/// The nonce of the latest life that was lived on another disk. The first life has none.
-pub type Gap = Option<[u8; 16]>;
+/// A life, by the nonce of its announcement. The first life has none.
+pub type LifeId = Option<[u8; 16]>;
+
+/// What a disk lacks of all that was promised up to the end of some life.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Gap {
+    Nothing,
+    /// It may lack anything up to the end of this earlier life, which was lived on another disk.
+    UpTo(LifeId),
+}
+
+/// The lives that a disk has seen, in runs with no other disk's life between them. There is always one run at least.
+#[derive(Clone)]
+pub struct DiskHistory(Vec<Run>);
+
+#[derive(Clone)]
+struct Run {
+    nonces: Vec<[u8; 16]>,
+    gap: Gap,
+}
+
+impl DiskHistory {
+    fn new() -> Self {
+        Self(vec![Run { nonces: Vec::new(), gap: Gap::UpTo(None) }])
+    }
+
+    fn latest(&self) -> &Run {
+        &self.0[self.0.len() - 1]
+    }
+
+    /// What the disk lacks now.
+    pub fn gap(&self) -> Gap {
+        self.latest().gap
+    }
+
+    /// What it lacks up to the end of that life. `None` if the life was not lived here.
+    pub fn gap_after(&self, life: LifeId) -> Option<Gap> {
+        let first = match life {
+            Some(nonce) => self.0.iter().position(|run| run.nonces.contains(&nonce))?,
+            None => 0,
+        };
+        // To become whole is to get back what every earlier life promised.
+        if self.0[first..].iter().any(|run| run.gap == Gap::Nothing) {
+            return Some(Gap::Nothing);
+        }
+        life.map(|_| self.0[first].gap)
+    }
+
+    fn has_announced(&self, nonce: [u8; 16]) -> bool {
+        self.0.iter().any(|run| run.nonces.contains(&nonce))
+    }
+
+    fn read(&mut self, note: Note) {
+        let latest = self.0.len() - 1;
+        match note {
+            Note::Whole => self.0[latest].gap = Gap::Nothing,
+            Note::Missed(nonce) => self.0.push(Run { nonces: Vec::new(), gap: Gap::UpTo(Some(nonce)) }),
+            Note::Announced(nonce) => self.0[latest].nonces.push(nonce),
+        }
+    }
+}
 
 pub struct Mark {
     journal: Journal,
-    whole: bool,
-    nonces: Vec<[u8; 16]>,
-    gap: Gap,
+    pub history: DiskHistory,
 }
 
 fn journal_name(deployment: DeploymentId, index: u16) -> String {
@@ -43,9 +103,11 @@ fn journal_name(deployment: DeploymentId, index: u16) -> String {
 impl Mark {
     async fn open(worker: &Worker, deployment: DeploymentId, index: u16) -> Result<Self, Error> {
         let (journal, records) = worker.host.open_journal(&journal_name(deployment, index)).await?;
-        let mut mark = Self { journal, whole: false, nonces: Vec::new(), gap: None };
-        records.iter().filter_map(|record| codec::decode(record).ok()).for_each(|note| mark.read(note));
-        Ok(mark)
+        let mut history = DiskHistory::new();
+        for note in records.iter().filter_map(|record| codec::decode(record).ok()) {
+            history.read(note);
+        }
+        Ok(Self { journal, history })
     }
 
     /// The mark of a shard that this worker does not serve now, if it ever did.
@@ -61,21 +123,12 @@ impl Mark {
         }
     }
 
-    pub fn gap(&self) -> Gap {
-        self.gap
-    }
-
-    /// Whether this disk has all that was promised up to the end of that life.
-    pub fn has_seen(&self, gap: Gap) -> bool {
-        self.whole && gap.is_none_or(|nonce| self.nonces.contains(&nonce))
-    }
-
     pub fn is_whole(&self) -> bool {
-        self.whole
+        self.history.gap() == Gap::Nothing
     }
 
     pub async fn set_whole(mut self) -> Result<(), Error> {
-        if !self.whole {
+        if !self.is_whole() {
             self.write(Note::Whole);
             self.journal.sync().await?;
         }
@@ -84,15 +137,7 @@ impl Mark {
 
     fn write(&mut self, note: Note) {
         self.journal.append(codec::encode(&note));
-        self.read(note);
-    }
-
-    fn read(&mut self, note: Note) {
-        match note {
-            Note::Whole => self.whole = true,
-            Note::Missed(nonce) => (self.whole, self.gap) = (false, Some(nonce)),
-            Note::Announced(nonce) => self.nonces.push(nonce),
-        }
+        self.history.read(note);
     }
 }
 
@@ -102,23 +147,24 @@ pub async fn begin(
     deployment: DeploymentId,
     index: u16,
     served: Served,
-) -> Result<(Mark, Life), Error> {
+) -> Result<(Mark, Life, LifeId), Error> {
     let mut mark = Mark::open(worker, deployment, index).await?;
-    let is_new = !mark.whole && mark.nonces.is_empty();
+    let is_new = !mark.is_whole() && mark.history.0.iter().all(|run| run.nonces.is_empty());
     let scope = Scope::Shard { deployment, index };
     let latest = || worker.view().ledger.incarnation(scope, worker.me).map(|signed| signed.statement.clone());
     if served != Served::Perhaps && is_new && latest().is_none() {
         mark.write(Note::Whole);
         if served == Served::Never {
             mark.journal.sync().await?;
-            return Ok((mark, 0));
+            return Ok((mark, 0, None));
         }
     }
     loop {
         let before = latest();
-        if let Some(missed) = before.as_ref().filter(|before| !mark.nonces.contains(&before.nonce)) {
+        if let Some(missed) = before.as_ref().filter(|before| !mark.history.has_announced(before.nonce)) {
             mark.write(Note::Missed(missed.nonce));
         }
+        let begins_a_run = !mark.is_whole() && mark.history.latest().nonces.is_empty();
         let life = before.map_or(1, |before| before.life + 1);
         let mine = Incarnation { scope, life, nonce: worker.host.rng().random(), folder: None };
         mark.write(Note::Announced(mine.nonce));
@@ -130,10 +176,39 @@ pub async fn begin(
         while worker.host.timeout(RETRY, ordered()).await.is_none() {
             worker.report(&announcement);
         }
-        if latest() == Some(mine) {
-            let path = if mark.whole { "shard-restarted" } else { "shard-rebuilding" };
+        if latest().as_ref() == Some(&mine) {
+            if begins_a_run {
+                worker.lives_witnessed.lock().insert((deployment, index, Some(mine.nonce)));
+            }
+            let path = if mark.is_whole() { "shard-restarted" } else { "shard-rebuilding" };
             tracing::info!(path, deployment, index, life, "began a new life in a shard");
-            return Ok((mark, life));
+            return Ok((mark, life, Some(mine.nonce)));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_disk_vouches_for_its_own_lives_and_names_the_one_before_them() {
+        let mut history = DiskHistory::new();
+        for note in
+            [Note::Missed([1; 16]), Note::Announced([2; 16]), Note::Missed([3; 16]), Note::Announced([4; 16])]
+        {
+            history.read(note);
+        }
+        assert_eq!(history.gap_after(None), None);
+        assert_eq!(history.gap_after(Some([2; 16])), Some(Gap::UpTo(Some([1; 16]))));
+        assert_eq!(history.gap_after(Some([3; 16])), None);
+        assert_eq!(history.gap_after(Some([4; 16])), Some(Gap::UpTo(Some([3; 16]))));
+
+        history.read(Note::Whole);
+        history.read(Note::Missed([5; 16]));
+        history.read(Note::Announced([6; 16]));
+        assert_eq!(history.gap_after(None), Some(Gap::Nothing));
+        assert_eq!(history.gap_after(Some([2; 16])), Some(Gap::Nothing));
+        assert_eq!(history.gap_after(Some([6; 16])), Some(Gap::UpTo(Some([5; 16]))));
     }
 }
