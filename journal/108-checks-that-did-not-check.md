@@ -12,7 +12,7 @@ test go blunt, and nobody would know.
   test that guards the mend, where we know of one.
 
 We took the second, for all thirteen such tests and not only the six, since the others drift too. Five have no staged test named: three were the
-simulation's own mistakes, and two (seeds 26 and 266) were real bugs.
+simulation's own mistakes, and two (seeds 26 and 266) were real bugs. [Those two have one now](155-generations-of-folders.md#two-old-seeds).
 
 **The planted bugs.** CI now begins by checking that every patch applies, which takes under a second. It ends by planting bugs for five minutes.
 All 28 took 12 minutes one after another, so `checks/bugs.py` now works in one copy of the tree for every eight cores. Each copy starts from the

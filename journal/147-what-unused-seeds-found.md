@@ -4,6 +4,8 @@ After the changes of journals 100 to 144, the simulator ran seeds from 2,000,000
 A seed repeats only on the commit that found it, so each cause gets a staged test.
 
 ## A replaced worker took its shard back
+**The mend that was chosen here was wrong, and is gone.** Ages pick the wrong process as soon as the old machine reboots. [Generations of folders](155-generations-of-folders.md) replace them.
+
 **Seeds 2,000,239, 256, 268, 598, 802 and 910 at `4a6ea15`:** six in a thousand. Each was stuck for good, with too few operators serving a shard. No result was wrong and no bid was lost.
 
 **The cause.** A worker had been replaced while it was only cut off. Later it reached its control node, from which its successor was then cut off. The control node
@@ -25,7 +27,7 @@ dead operator as the third, neither could find five whole books.
 `nor_does_one_that_its_control_node_has_never_heard_from` failed with the first mend.
 
 The first mend also did harm, which seeds 2,010,025, 146 and 185 showed at `0ff41d5`. A new control node heard the old process last, took it for the newer, and kept
-the true successor out for good. Ages cure that. Seed 2,010,185 then passed, but its log still showed the old process being fed: both had called before the
+the true successor out for good. We thought that ages cured that. Seed 2,010,185 then passed, but its log still showed the old process being fed: both had called before the
 control node had caught up, so neither had reported. Now an older process cannot take the place of a link that waits for its feed
 (`nor_does_one_that_calls_just_after_its_successor`).
 
@@ -45,8 +47,8 @@ A node that has only just started has no reason to think itself cut off, so the 
 ## Where the sweep stands
 At `e0cae2a`, eight batches of 500 unused seeds ran to their end. 3,999 seeds passed and one failed. That is short of the 10,000 that were wanted.
 
-**Seed 2,036,538 is not mended.** It repeats in seconds with `bulkhead-lab simulate --seeds 2036538`, and ends as stuck. No bidder is waiting, all seven operators
-report that they are ready and serving, and rounds are published to the end. But the log never says that the faults have ended, and a replaced
-`operator-4/worker-0` is still dialling its control node, which refuses it every five seconds. The simulator switches such a process off only once it has
-seen the operator rejoin. So our guess is that `has_rejoined` never holds for operator 4. We have not found out whether the simulator or the operator is wrong about that.
-The run ends before the inspection of the record, so its results were not checked there.
+**Seed 2,036,538 failed.** It ended as stuck, although no bidder was waiting and rounds were published to the end. A process of `operator-4/worker-0` was still dialling
+its control node, which refused it every five seconds. We took that for the replaced process, and guessed that the simulator might be at fault for not seeing the operator rejoin.
+
+**We had it backwards.** An independent check read the log by machine: the process that was refused for good was the true *successor*. The simulator was right.
+[Journal 155](155-generations-of-folders.md) has the mend.

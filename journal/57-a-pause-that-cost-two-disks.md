@@ -12,6 +12,7 @@ No result was wrong. But a pause may cost only time, and our own moves had turne
 
 **The second move.** A shard now moves for balance, or for a drain, only once it is served where it is. A *lost* worker's shards still
 move at once, so two workers of one operator that are lost in turn, while the cheaters keep silent, can still cost it that shard.
+([Mended later](156-workers-lost-in-turn.md).)
 
 **The handover.** An heir that has the old journals stood where any restarted worker does: it needed a grace period, and with that turned
 off it waited for ever. Grace is a risk only because a disk may be an old copy. But suppose that the process that offers the journals is

@@ -146,3 +146,5 @@ If you read only five, read 01, 40, 71, 100 and 125.
 | [170](170-each-release-as-data.md) | Each release as data |
 | [171](171-a-file-shows-what-it-is.md) | A file shows what it is |
 | [172](172-checks-that-did-not-check.md) | Checks that did not check |
+| [155](155-generations-of-folders.md) | Generations of folders |
+| [156](156-workers-lost-in-turn.md) | Workers lost in turn |
