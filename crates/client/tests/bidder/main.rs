@@ -4,6 +4,7 @@
 mod away;
 mod early_head;
 mod exchange;
+mod far;
 mod pages;
 mod power_cut;
 mod quiet;

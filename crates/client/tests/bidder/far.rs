@@ -1,0 +1,67 @@
+//! A bidder that is over a second from the operators does not take that for silence.
+
+use crate::{exchange::*, test};
+use bulkhead_client::{Client, Focus};
+use bulkhead_protocol::bidder::Reply;
+use bulkhead_simulator::Weather;
+use parking_lot::Mutex;
+use std::{sync::Arc, time::Duration};
+
+/// What the bidder has heard.
+#[derive(Default, Debug)]
+struct Tally {
+    /// It asks for this on each connection that it opens beside one that it suspects.
+    link_counts: usize,
+    calendars: usize,
+}
+
+fn counting(tally: &Arc<Mutex<Tally>>) -> Lie {
+    let tally = tally.clone();
+    Arc::new(move |_, reply| {
+        match reply {
+            Reply::Links(_) => tally.lock().link_counts += 1,
+            Reply::Calendar(_) => tally.lock().calendars += 1,
+            _ => {}
+        }
+        Some(reply)
+    })
+}
+
+fn set_round_trip(exchange: &Exchange, round_trip: Duration) {
+    let delay = round_trip..round_trip + Duration::from_millis(10);
+    exchange.machine(CARRIER).set_weather(Some(Weather { delay, ..Weather::CALM }));
+}
+
+async fn wait_for_results(exchange: &Exchange, client: &Client, seconds: u64) {
+    let waiting = client.results(WINDOW, &Focus::OWN);
+    assert!(exchange.world.host().timeout(Duration::from_secs(seconds), waiting).await.is_none());
+}
+
+#[test]
+fn a_distant_bidder_opens_no_needless_connection() {
+    for millis in [1_500, 3_000] {
+        test(|exchange| async move {
+            set_round_trip(&exchange, Duration::from_millis(millis));
+            let tally = Arc::default();
+            let carrier = exchange.client_hearing(CARRIER, counting(&tally)).await;
+            wait_for_results(&exchange, &carrier, 100).await;
+            assert_eq!(tally.lock().link_counts, 0, "at {millis} ms");
+            assert!(carrier.is_in_touch());
+        });
+    }
+}
+
+#[test]
+fn a_bidder_whose_network_slows_down_soon_stops_dialling() {
+    test(|exchange| async move {
+        let tally = Arc::default();
+        let carrier = exchange.client_hearing(CARRIER, counting(&tally)).await;
+        wait_for_results(&exchange, &carrier, 30).await;
+        set_round_trip(&exchange, Duration::from_millis(1_500));
+        wait_for_results(&exchange, &carrier, 30).await;
+        *tally.lock() = Tally::default();
+        wait_for_results(&exchange, &carrier, 100).await;
+        let tally = tally.lock();
+        assert!(tally.link_counts == 0 && tally.calendars <= 100, "{tally:?}");
+    });
+}
