@@ -10,6 +10,7 @@ use bulkhead_primitives::{AuctionId, Instant, Window};
 use bulkhead_protocol::{
     bidder::{Calendar, Interest},
     ledger::OPEN_ROUNDS,
+    timing,
 };
 use std::{
     convert::Infallible,
@@ -24,11 +25,6 @@ use tokio::sync::watch;
 
 /// How long a request waits for the operators before it says that too few answer.
 pub const PATIENCE: Duration = Duration::from_secs(20);
-/// How long a quorum may be silent before the status says so.
-pub const SILENCE: Duration = Duration::from_secs(4);
-/// How often a request that waits for a listing looks whether the cluster is in reach.
-const GLANCE: Duration = Duration::from_millis(250);
-const ADMISSION_PAUSE: Duration = Duration::from_secs(1);
 
 /// What the agent has from its first moment.
 pub struct Seat {
@@ -103,7 +99,7 @@ impl Seat {
             if !is_unknown {
                 return outcome;
             }
-            self.host.sleep(ADMISSION_PAUSE).await;
+            self.host.sleep(timing::HEARTBEAT).await;
         }
     }
 }
@@ -176,7 +172,7 @@ impl Bidder {
         let mut fetching = std::pin::pin!(fetching);
         let give_up = self.host.now() + PATIENCE;
         while self.host.now() < give_up {
-            if let Some(listing) = self.host.timeout(GLANCE, &mut fetching).await {
+            if let Some(listing) = self.host.timeout(timing::RETRY, &mut fetching).await {
                 return Ok(listing);
             }
             if self.client.knows_auctions(round) && !self.client.is_in_touch() {

@@ -10,12 +10,12 @@ use crate::{
 use anyhow::Result;
 use bulkhead_client::{Ending, Focus, Opened, Progress, Published};
 use bulkhead_primitives::Window;
+use bulkhead_protocol::timing;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
-use std::{convert::Infallible, time::Duration};
+use std::convert::Infallible;
 use utoipa::ToSchema;
 
-const GLANCE: Duration = Duration::from_millis(50);
 const UNREADABLE: &str =
     "the private outputs cannot be read: their keys are erased, and this folder has no copy";
 
@@ -79,7 +79,7 @@ impl Bidder {
         let is_unsettled = |sheets: &[Progress]| sheets.iter().any(|sheet| sheet.fate.is_none());
         let (give_up, mut sheets) = (self.host.now() + PATIENCE, self.client.sheets(round).await?);
         while is_unsettled(&sheets) && self.host.now() < give_up {
-            self.host.sleep(GLANCE).await;
+            self.host.sleep(timing::BACKOFF_MIN).await;
             sheets = self.client.sheets(round).await?;
         }
         if sheets.is_empty() {

@@ -1,7 +1,8 @@
 //! How things stand: whether the cluster answers, and which window takes bids.
 
-use crate::bidder::{Bidder, SILENCE, Seat};
+use crate::bidder::{Bidder, Seat};
 use bulkhead_primitives::{Committee, Time, Window};
+use bulkhead_protocol::timing;
 use serde::Serialize;
 use std::sync::atomic::Ordering::Relaxed;
 use utoipa::ToSchema;
@@ -64,7 +65,7 @@ impl Seat {
         let cluster = match bidder {
             Some(bidder) if bidder.client.is_in_touch() => Reach::Connected,
             None if self.is_unknown.load(Relaxed) => Reach::NotAdmitted,
-            None if self.host.now().since(self.started) < SILENCE * 2 => Reach::Connecting,
+            None if self.host.now().since(self.started) < timing::STEP_TIMEOUT => Reach::Connecting,
             _ => Reach::Unreachable,
         };
         Status {

@@ -17,17 +17,11 @@ use bulkhead_protocol::{
     motion::Program,
     receipt::{Receipt, Tally},
     sheet::{MAX_SHEET_BYTES, Refusal, SheetId},
+    timing,
 };
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::sync::{mpsc, oneshot};
-
-/// How long a sheet waits for receipts before it is sent again. The wait doubles each time, so that a
-/// cluster that is merely busy is not made busier.
-const PAUSE_MIN: Duration = Duration::from_secs(2);
-const PAUSE_MAX: Duration = Duration::from_secs(8);
-/// The first wait after an operator has asked for the sheet again.
-const PAUSE_SHORT: Duration = Duration::from_millis(50);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Fate {
@@ -205,7 +199,7 @@ impl Courier {
     fn obey(&mut self, command: Command, fresh: &mut Vec<Arc<Filled>>) {
         match command {
             Command::Post(mut sheets) => {
-                let due = self.host.now() + PAUSE_MIN;
+                let due = self.host.now() + self.board.timeout(timing::RESEND_MIN);
                 sheets.retain(|sheet| self.track(sheet.clone(), due));
                 sheets.iter().for_each(|sheet| self.reporter.report(|| Event::Sent(sheet.clone())));
                 fresh.extend(sheets);
@@ -218,7 +212,7 @@ impl Courier {
             Command::Report(round, answer) => drop(answer.send(self.progress(round))),
             Command::Published(window) => {
                 for pending in self.pending.values_mut().filter(|pending| pending.window() <= window) {
-                    (pending.due, pending.pause) = (Instant::default(), PAUSE_SHORT);
+                    (pending.due, pending.pause) = (Instant::default(), timing::BACKOFF_MIN);
                     self.next_due = Instant::default();
                 }
             }
@@ -250,7 +244,7 @@ impl Courier {
                 refusals,
                 objected: None,
                 due,
-                pause: PAUSE_MIN,
+                pause: timing::RESEND_MIN,
                 hurried: 0,
                 waiters,
             },
@@ -287,7 +281,7 @@ impl Courier {
     fn start_afresh(&mut self, shard: Shard) {
         for pending in self.pending.values_mut().filter(|pending| pending.sheet.sheet.header.shard == shard) {
             pending.due = Instant::default();
-            pending.pause = PAUSE_MIN / 2;
+            pending.pause = timing::RESEND_MIN / 2;
             pending.hurried = 0;
             self.next_due = Instant::default();
         }
@@ -349,7 +343,7 @@ impl Courier {
     /// Brings a sheet's next sending forward, but less each time, since a cheater can ask for ever.
     fn hurry(&mut self, id: &SheetId) {
         let Some(pending) = self.pending.get_mut(id) else { return };
-        let soon = self.host.now() + PAUSE_SHORT * (1 << pending.hurried.min(8));
+        let soon = self.host.now() + timing::BACKOFF_MIN * (1 << pending.hurried.min(8));
         if soon < pending.due {
             (pending.due, pending.hurried) = (soon, pending.hurried + 1);
             self.next_due = self.next_due.min(soon);
@@ -377,17 +371,18 @@ impl Courier {
         let now = self.host.now();
         for operator in self.board.reachable() {
             // One that is working through earlier sheets has not lost this one, and a copy would only delay it.
-            let busy = self.headway.get(&operator).filter(|headway| now.since(headway.heard) < PAUSE_MIN);
+            let busy =
+                self.headway.get(&operator).filter(|headway| now.since(headway.heard) < timing::RESEND_MIN);
             let reached = busy.map_or(u64::MAX, |headway| headway.answered);
             self.resend_to(operator, |pending| pending.due <= now && pending.place <= reached);
         }
         for pending in self.pending.values_mut().filter(|pending| pending.due <= now) {
-            pending.pause = PAUSE_MAX.min(pending.pause * 2);
+            pending.pause = timing::RESEND_MAX.min(pending.pause * 2);
             pending.due = now + pending.pause;
         }
         // Looking through every pending sheet is worth it only so often.
         let earliest = self.pending.values().map(|pending| pending.due).min();
-        self.next_due = earliest.map_or(Instant::NEVER, |due| due.max(now + PAUSE_SHORT));
+        self.next_due = earliest.map_or(Instant::NEVER, |due| due.max(now + timing::BACKOFF_MIN));
     }
 
     fn resend_to(&self, operator: OperatorId, choose: impl Fn(&Pending) -> bool) {

@@ -148,7 +148,7 @@ impl Download {
         });
         pending.attempts.insert(operator, task);
         let flights = page::piece_count(pending.page.size_bytes).div_ceil(PAGES_IN_FLIGHT as u64);
-        pending.due = now + HEDGE * flights as u32;
+        pending.due = now + self.opener.client.0.board.timeout(HEDGE) * flights as u32;
     }
 }
 

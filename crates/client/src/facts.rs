@@ -7,20 +7,21 @@ use crate::{
 };
 use bulkhead_host::Host;
 use bulkhead_primitives::{Committee, Epoch, codec};
-use bulkhead_protocol::bidder::{Reply, Request, Welcome};
+use bulkhead_protocol::{
+    bidder::{Reply, Request, Welcome},
+    timing,
+};
 use bulkhead_sharing::{HeldPadKeys, PadKeys};
-use std::{collections::btree_map::Entry, sync::Arc, time::Duration};
+use std::{collections::btree_map::Entry, sync::Arc};
 
-/// How long a quorum may deny a thing before the user is told. Honest operators that are behind in the log
-/// deny what is true, so this is advice and never a verdict: asking again is always safe.
-pub(crate) const PATIENCE: Duration = Duration::from_secs(3);
-
+/// Honest operators that are behind in the log deny what is true, so a denial must last before the user is told. Even
+/// then it is advice and never a verdict: asking again is always safe.
 pub(crate) async fn welcome(
     host: &Host,
     committee: Committee,
     hello: Inquiry<Reply>,
 ) -> Result<Welcome, Error> {
-    let give_up = host.now() + PATIENCE;
+    let give_up = host.now() + timing::SUSPECT_AFTER;
     let judge = |answers: &Answers<Reply>| {
         let welcomes = answers.values().filter_map(|reply| match &**reply {
             Reply::Welcome(welcome) => Some(&**welcome),
@@ -42,7 +43,7 @@ impl Client {
             return Some(keys);
         }
         let (committee, host) = (self.committee(), &self.0.host);
-        let give_up = host.now() + PATIENCE;
+        let give_up = host.now() + timing::SUSPECT_AFTER;
         let judge = |answers: &Answers<Reply>| {
             let held = |reply: &Reply| match reply {
                 Reply::PadKeys { keys, .. } => codec::decode::<HeldPadKeys>(keys).ok(),

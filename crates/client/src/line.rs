@@ -1,7 +1,8 @@
 //! The bidder's one connection to one operator, through whichever of its gateways works.
 //!
 //! A line is patient, unless the prober finds its operator silent while a quorum is lacking. It then does not wait
-//! for TCP, which backs off for many seconds after an outage, but dials afresh every second.
+//! for TCP, which backs off for many seconds after an outage, but dials afresh every second, or less
+//! often if a handshake takes longer than that.
 
 use crate::{courier::News, probe::Silence, subscription::Subscription, switchboard::Switchboard};
 use bulkhead_host::{Host, Limits, Link, LinkKind};
@@ -9,6 +10,7 @@ use bulkhead_primitives::{OperatorId, SecretKey, codec};
 use bulkhead_protocol::{
     bidder::{REPLY_LIST_BYTES_MAX, Reply, Request},
     genesis::Contact,
+    timing,
 };
 use bytes::Bytes;
 use rand::RngExt;
@@ -18,11 +20,6 @@ use tokio::sync::mpsc;
 const LIMITS: Limits = Limits { kind: LinkKind::Bidder, frame_bytes: 64 << 20, queue_bytes: 16 << 20 };
 /// A receipt for some 7,000 sheets.
 const LARGE_NEWS_BYTES: usize = 256 << 10;
-const PAUSE_MIN: Duration = Duration::from_millis(50);
-const PAUSE_MAX: Duration = Duration::from_secs(2);
-const CONNECT_PATIENCE: Duration = Duration::from_secs(15);
-/// The longest that an eager line waits before it tries again.
-const EAGER_PAUSE: Duration = Duration::from_secs(1);
 /// A gateway that owes an answer and has been silent for this long is asked for a sign of life.
 const SILENCE: Duration = Duration::from_secs(4);
 /// One that owes nothing is left alone for so many silences. Thousands of bidders may share it.
@@ -48,24 +45,29 @@ impl Line {
         let gateways = &self.contact.gateways;
         // Bidders start at different gateways, which spreads them over the operator's workers.
         let first = random.random_range(0..gateways.len().max(1));
-        let mut pause = PAUSE_MIN;
+        let mut pause = timing::BACKOFF_MIN;
         let mut addresses = gateways.iter().map(String::as_str).cycle().skip(first);
         loop {
             let start = self.host.now();
             if let Some((address, link)) = self.connect(&mut addresses).await {
                 self.stay_with(address, link).await;
                 tracing::debug!(operator = %self.operator, address, "lost a gateway");
-                if self.host.now().since(start) > PAUSE_MAX {
-                    pause = PAUSE_MIN;
+                if self.host.now().since(start) > timing::BACKOFF_MAX {
+                    pause = timing::BACKOFF_MIN;
                 }
             }
             self.host.sleep(self.shortened(random.random_range(pause / 2..=pause))).await;
-            pause = PAUSE_MAX.min(pause * 3 / 2);
+            pause = timing::BACKOFF_MAX.min(pause * 3 / 2);
         }
     }
 
+    /// The longest that an eager line waits before it tries again.
+    fn eager_pause(&self) -> Duration {
+        self.board.timeout(timing::HEARTBEAT)
+    }
+
     fn shortened(&self, pause: Duration) -> Duration {
-        if self.silence.includes(self.operator) { pause.min(EAGER_PAUSE) } else { pause }
+        if self.silence.includes(self.operator) { pause.min(self.eager_pause()) } else { pause }
     }
 
     /// Tries the next address. While the line is eager, it tries later ones beside it, each for a moment. The first
@@ -75,18 +77,21 @@ impl Line {
         addresses: &mut (impl Iterator<Item = &'a str> + Send),
     ) -> Option<(&'a str, Link)> {
         let dial = |address: &'a str, patience| async move {
+            let dialled = self.host.now();
             let connecting = self.host.connect(address, &self.key, &self.contact.key, LIMITS);
             let link = self.host.timeout(patience, connecting).await?.ok()?;
+            // One round trip is TCP's, and one is TLS's.
+            self.board.note_round_trip(self.operator, self.host.now().since(dialled) / 2);
             Some((address, link))
         };
-        let patient = dial(addresses.next()?, CONNECT_PATIENCE);
+        let patient = dial(addresses.next()?, timing::STEP_TIMEOUT);
         let eager = async {
-            let mut pause = self.host.sleep(EAGER_PAUSE);
+            let mut pause = self.host.sleep(self.eager_pause());
             loop {
                 pause.await;
                 self.silence.of(self.operator).await;
-                pause = self.host.sleep(EAGER_PAUSE);
-                if let Some(connected) = dial(addresses.next()?, EAGER_PAUSE).await {
+                pause = self.host.sleep(self.eager_pause());
+                if let Some(connected) = dial(addresses.next()?, self.eager_pause()).await {
                     return Some(connected);
                 }
             }
@@ -116,11 +121,16 @@ impl Line {
     /// Waits for a new link on which the gateway says that it has no other. A link that is only slow is thus
     /// never given up here, nor is the work that is queued on it.
     async fn replacement(&self, address: &str) -> Link {
+        // The present link is new, and needs time to answer. Meanwhile we may learn that it needs more.
+        let connected = self.host.now();
+        while self.host.now() < connected + self.eager_pause() {
+            self.host.sleep_until(connected + self.eager_pause()).await;
+        }
         loop {
             self.silence.of(self.operator).await;
-            let pause = self.host.sleep(EAGER_PAUSE);
+            let pause = self.host.sleep(self.eager_pause());
             if let Some((_, mut link)) = self.connect(&mut std::iter::repeat(address)).await {
-                match self.host.timeout(CONNECT_PATIENCE, self.count_links(&mut link)).await.flatten() {
+                match self.host.timeout(timing::STEP_TIMEOUT, self.count_links(&mut link)).await.flatten() {
                     Some(1) => return link,
                     Some(_) => {
                         // The gateway is there, and busy. More handshakes would not help it.
@@ -183,12 +193,16 @@ impl Line {
     /// Says hello until the gateway knows us. One that is behind in the log may not at first.
     async fn greet(&self, link: &mut Link) -> Option<()> {
         let give_up = self.host.now() + SILENCE * SILENCES_MAX;
-        let mut pause = PAUSE_MIN * 4;
+        let mut pause = timing::BACKOFF_MIN * 4;
+        let mut unanswered_since = Some(self.host.now());
         while self.host.now() < give_up {
             link.sender.send(self.hello.clone());
             let welcomed = async {
                 loop {
                     let reply = decode(&link.receiver.recv().await?)?;
+                    if let Some(asked) = unanswered_since.take() {
+                        self.board.note_round_trip(self.operator, self.host.now().since(asked));
+                    }
                     let is_welcome = matches!(reply, Reply::Welcome(_));
                     self.board.deliver(self.operator, reply);
                     if is_welcome {
@@ -199,7 +213,7 @@ impl Line {
             if let Some(outcome) = self.host.timeout(self.shortened(pause), welcomed).await {
                 return outcome;
             }
-            pause = PAUSE_MAX.min(pause * 2);
+            pause = timing::BACKOFF_MAX.min(pause * 2);
         }
         None
     }

@@ -6,7 +6,6 @@
 
 use crate::{
     Client,
-    facts::PATIENCE,
     switchboard::{Answers, repeated},
 };
 use bulkhead_primitives::{AuctionId, Committee, Digest, Epoch, OperatorId};
@@ -14,6 +13,7 @@ use bulkhead_protocol::{
     bidder::{Interest, Listed, Reply, Request, Selection, selection_digest},
     form::Giver,
     page::listing_page_length,
+    timing,
 };
 use futures::{StreamExt, stream::FuturesUnordered};
 use rand::seq::SliceRandom;
@@ -25,8 +25,6 @@ const DIGEST_PAUSES: RangeInclusive<Duration> = Duration::from_millis(500)..=Dur
 const PAGE_PAUSES: RangeInclusive<Duration> = Duration::from_secs(2)..=Duration::from_secs(16);
 /// Up to so many auctions, seven copies cost less than the round trips that it takes to get just one.
 const FEW: usize = 128;
-/// How long one operator has to send a page, before another is asked as well.
-const HEDGE: Duration = Duration::from_millis(500);
 
 /// Some of a round's auctions, with their parameters.
 pub type Listing = BTreeMap<AuctionId, Arc<[u64]>>;
@@ -169,7 +167,9 @@ impl Client {
                 // Of fewer answers, the count could be a cheater's, which would hide the later auctions.
                 Wait::ForQuorum => has_quorum,
                 Wait::ForWanted if wanted.iter().all(|auction| agreed.has(*auction)) => true,
-                Wait::ForWanted => has_quorum && host.now() > *give_up.get_or_insert(host.now() + PATIENCE),
+                Wait::ForWanted => {
+                    has_quorum && host.now() > *give_up.get_or_insert(host.now() + timing::SUSPECT_AFTER)
+                }
             };
             is_done.then_some(agreed)
         };
@@ -199,7 +199,7 @@ impl Client {
         let mut digests: BTreeMap<OperatorId, Digest> = BTreeMap::new();
         let mut asked = Vec::new();
         let mut fetching = FuturesUnordered::new();
-        let mut hedge = self.0.host.sleep(HEDGE);
+        let mut hedge = self.0.host.sleep(self.0.board.timeout(timing::HEDGE));
         let mut is_source_wanted = true;
         loop {
             let agreed = repeated(digests.values().copied(), self.committee().witnesses());
@@ -213,7 +213,7 @@ impl Client {
             if is_source_wanted && let Some(source) = sources.pop() {
                 asked.push(source);
                 fetching.push(self.page_from(source, &request, name));
-                hedge = self.0.host.sleep(HEDGE);
+                hedge = self.0.host.sleep(self.0.board.timeout(timing::HEDGE));
                 is_source_wanted = false;
             }
             tokio::select! {
@@ -227,7 +227,7 @@ impl Client {
                     is_source_wanted = true;
                     // The honest may have forgotten the round meanwhile, and have another hash now.
                     if sources.is_empty() && fetching.is_empty() {
-                        self.0.host.sleep(HEDGE).await;
+                        self.0.host.sleep(self.0.board.timeout(timing::HEDGE)).await;
                         asked.clear();
                     }
                 }

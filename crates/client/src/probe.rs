@@ -4,7 +4,8 @@
 //! listens would never find out. But thousands of bidders wait at any time, so they must not all keep asking
 //! every operator. A waiting bidder therefore asks just one operator for its calendar every two seconds, each in
 //! turn. If that one does not answer, or says that a window which the bidder waits for has closed, the bidder
-//! calls the roll of all operators, once a second, until a quorum say that all is well.
+//! calls the roll of all operators, once a second, until a quorum say that all is well. How long an operator has to
+//! answer follows the measured round trip.
 //!
 //! An idle bidder asks less often still. That is one that has no sheet in the round, and waits only for a close that
 //! the schedule puts well ahead. It is back at the full pace before the closing rush begins.
@@ -14,7 +15,10 @@
 use crate::{Client, subscription::Subscription, switchboard::Switchboard};
 use bulkhead_host::Host;
 use bulkhead_primitives::{Committee, Instant, OperatorId, Window};
-use bulkhead_protocol::bidder::{Reply, Request};
+use bulkhead_protocol::{
+    bidder::{Reply, Request},
+    timing,
+};
 use parking_lot::Mutex;
 use rand::RngExt;
 use std::{
@@ -30,12 +34,6 @@ use tokio::sync::Notify;
 
 const PROBE_PAUSES: RangeInclusive<Duration> = Duration::from_millis(1500)..=Duration::from_secs(2);
 const IDLE_PROBE_PAUSE: Duration = Duration::from_secs(15);
-/// Longer than the rush that every window is owed, by enough to find dead links and replace them.
-const NEAR_THE_CLOSE: Duration = Duration::from_secs(25);
-/// How long a roll call may lack a quorum before the user is told.
-const OUT_OF_TOUCH: Duration = Duration::from_secs(3);
-/// How long an operator has to answer, and the pause between two roll calls.
-const BEAT: Duration = Duration::from_secs(1);
 
 /// The operators that have left a roll call unanswered, for as long as it lacks a quorum. Their lines are eager.
 #[derive(Default)]
@@ -75,7 +73,9 @@ impl Client {
     pub fn is_in_touch(&self) -> bool {
         self.0.silence.is_watched.store(true, Relaxed);
         let called = *self.0.silence.called.lock();
-        let is_silent = called.is_some_and(|called| self.0.host.now().since(called) > OUT_OF_TOUCH);
+        let is_silent = called.is_some_and(|called| {
+            self.0.host.now().since(called) > self.0.board.timeout(timing::SUSPECT_AFTER)
+        });
         !is_silent && self.reachable().len() >= self.committee().quorum()
     }
 }
@@ -121,7 +121,7 @@ impl Prober {
                 }
                 tracing::debug!("asking again for the results of a window that has closed");
                 self.board.repeat_overdue(open);
-                self.host.sleep(BEAT).await;
+                self.host.sleep(timing::HEARTBEAT).await;
                 if !self.is_overdue(open) {
                     break;
                 }
@@ -135,7 +135,7 @@ impl Prober {
         }
         let Some(awaited) = self.board.first_awaited() else { return false };
         let now = self.host.now();
-        let is_idle = self.subscription.is_idle_until(awaited, self.host.wall_clock() + NEAR_THE_CLOSE);
+        let is_idle = self.subscription.is_idle_until(awaited, self.host.wall_clock() + timing::NEAR_CLOSE);
         !is_idle || now.since(last_probe) >= IDLE_PROBE_PAUSE
     }
 
@@ -145,9 +145,12 @@ impl Prober {
 
     async fn seems_well(&self, operator: OperatorId) -> bool {
         let Some(line) = self.board.line(operator) else { return false };
+        let asked = self.host.now();
+        let timeout = self.board.timeout(timing::HEARTBEAT);
         let mut probe =
-            self.board.probe([operator], &Request::Calendar, is_calendar).pausing(2 * BEAT..=2 * BEAT);
-        let Some((_, reply)) = self.host.timeout(BEAT, probe.next()).await else { return false };
+            self.board.probe([operator], &Request::Calendar, is_calendar).pausing(2 * timeout..=2 * timeout);
+        let Some((_, reply)) = self.host.timeout(timeout, probe.next()).await else { return false };
+        self.board.note_round_trip(operator, self.host.now().since(asked));
         // If the answer came on a new link, the probe has found a dead one, and the others may be dead too.
         !line.is_closed() && matches!(&*reply, Reply::Calendar(calendar) if !self.is_overdue(calendar.open))
     }
@@ -155,9 +158,13 @@ impl Prober {
     /// Waits until a quorum have answered. Gives a window before which an honest operator has seen all close.
     async fn call_roll(&self) -> Window {
         let mut silent: BTreeSet<OperatorId> = self.committee.operators().collect();
-        let mut roll = self.board.probe(silent.clone(), &Request::Calendar, is_calendar).pausing(BEAT..=BEAT);
-        *self.silence.called.lock() = Some(self.host.now());
-        let late = self.host.now() + BEAT;
+        let mut roll = self
+            .board
+            .probe(silent.clone(), &Request::Calendar, is_calendar)
+            .pausing(timing::HEARTBEAT..=timing::HEARTBEAT);
+        let called = self.host.now();
+        *self.silence.called.lock() = Some(called);
+        let late = called + self.board.timeout(timing::HEARTBEAT);
         let mut is_late = false;
         let mut open = Vec::new();
         while open.len() < self.committee.quorum() {
@@ -165,6 +172,7 @@ impl Prober {
                 biased;
                 (operator, reply) = roll.next() => {
                     roll.excuse(operator);
+                    self.board.note_round_trip(operator, self.host.now().since(called));
                     silent.remove(&operator);
                     if let Reply::Calendar(calendar) = &*reply {
                         open.push(calendar.open);

@@ -6,12 +6,12 @@ use bulkhead_protocol::{
     bidder::{Reply, Request},
     ledger::Ledger,
     record::{PIECE_BYTES, Record},
+    timing,
 };
 use rand::seq::SliceRandom;
 use std::{sync::Arc, time::Duration};
 
-/// How long an operator may take over one piece before the next is tried. It doubles once all have been.
-const PATIENCE_MIN: Duration = Duration::from_millis(400);
+/// How long an operator may take over one piece before the next is tried. It doubles up to this, once all have been.
 const PATIENCE_MAX: Duration = Duration::from_secs(30);
 /// A cheater can make us hold no more than this.
 const RECORD_BYTES_MAX: usize = 4 << 30;
@@ -19,7 +19,8 @@ const RECORD_BYTES_MAX: usize = 4 << 30;
 impl Client {
     /// The verified record of a shard, once it is published. It is large, so one operator is asked at a time.
     pub async fn record(&self, shard: Shard, ledger: &Arc<Ledger>) -> Record {
-        let (host, mut patience) = (&self.0.host, PATIENCE_MIN);
+        let host = &self.0.host;
+        let mut patience = self.0.board.timeout(timing::HEDGE);
         loop {
             let mut operators = self.reachable();
             operators.shuffle(&mut host.rng());
@@ -35,7 +36,7 @@ impl Client {
                     None => tracing::debug!(%operator, %shard, "an operator sent a false record"),
                 }
             }
-            host.sleep(PATIENCE_MIN).await;
+            host.sleep(timing::HEDGE).await;
             patience = PATIENCE_MAX.min(patience * 2);
         }
     }

@@ -215,7 +215,7 @@ impl Gathering {
         };
 
         // Asking for what is on its way would only lengthen the operators' queues.
-        let mut patience = client.0.host.sleep(HEDGE);
+        let mut patience = client.0.host.sleep(client.0.board.timeout(HEDGE));
         while self.awaits_a_sender(&contents) {
             let (operator, reply) = tokio::select! {
                 biased;

@@ -5,6 +5,7 @@
 
 use bulkhead_host::{Host, Rng, Sender, backend::Sleep};
 use bulkhead_primitives::{Committee, OperatorId, Window, codec};
+use bulkhead_protocol::timing;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rand::RngExt;
@@ -18,7 +19,7 @@ use std::{
 };
 use tokio::sync::Notify;
 
-const PAUSES: RangeInclusive<Duration> = Duration::from_millis(250)..=Duration::from_secs(4);
+const PAUSES: RangeInclusive<Duration> = timing::RETRY..=Duration::from_secs(4);
 
 pub(crate) struct Switchboard<Reply> {
     host: Host,
@@ -34,6 +35,7 @@ struct State<Reply> {
     sent: u64,
     /// How many of the questions were probes.
     probes: u64,
+    round_trips: timing::RoundTrips,
     random: Rng,
 }
 
@@ -58,6 +60,7 @@ impl<Reply> Switchboard<Reply> {
             asked: 0,
             sent: 0,
             probes: 0,
+            round_trips: Default::default(),
             random: host.rng(),
         };
         Arc::new(Self { host, committee, state: Mutex::new(state) })
@@ -75,6 +78,24 @@ impl<Reply> Switchboard<Reply> {
 
     pub fn disconnected(&self, operator: OperatorId) {
         self.state.lock().lines.remove(&operator);
+    }
+
+    pub fn note_round_trip(&self, operator: OperatorId, round_trip: Duration) {
+        self.state.lock().round_trips.add(operator, round_trip);
+    }
+
+    fn round_trip(&self) -> Duration {
+        self.state.lock().round_trips.to_nearest(self.committee.quorum())
+    }
+
+    /// Lengthens a pause, so that no question is repeated before its answer can be back.
+    fn after_answer(&self, pause: Duration) -> Duration {
+        pause.max(self.round_trip() * 5 / 4)
+    }
+
+    /// How long to wait for an answer or a handshake: `least`, or longer if the operators are far away.
+    pub fn timeout(&self, least: Duration) -> Duration {
+        least.max(3 * self.round_trip())
     }
 
     pub fn reachable(&self) -> Vec<OperatorId> {
@@ -175,8 +196,10 @@ impl<Reply> Switchboard<Reply> {
         let number = state.asked;
         state.questions.insert(number, question);
         state.repeat(number);
-        let (board, pause, reminder) = (self.clone(), *PAUSES.start(), self.host.sleep(*PAUSES.start()));
-        Inquiry { board, number, answered, pauses: PAUSES, pause, reminder }
+        drop(state);
+        let pause = *PAUSES.start();
+        let reminder = self.host.sleep(self.after_answer(pause));
+        Inquiry { board: self.clone(), number, answered, pauses: PAUSES, pause, reminder }
     }
 }
 
@@ -249,7 +272,7 @@ impl<Reply> Inquiry<Reply> {
     fn remind_in(&mut self, pause: Duration) {
         self.pause = pause.clamp(*self.pauses.start(), *self.pauses.end());
         let blurred = self.board.state.lock().random.random_range(self.pause * 3 / 4..=self.pause * 5 / 4);
-        self.reminder = self.board.host.sleep(blurred);
+        self.reminder = self.board.host.sleep(self.board.after_answer(blurred));
     }
 
     /// Asks again now.

@@ -5,12 +5,11 @@
 //! book. Whatever is in the book, and every seal, hold and report, is committed at once. So the pace decides when a
 //! receipt is given, and never what it promises.
 
-use crate::{Intake, TICK};
+use crate::Intake;
 use bulkhead_primitives::Time;
+use bulkhead_protocol::timing;
 use std::time::Duration;
 
-/// It must cover the heartbeats before the close (`outage.rs`), which need the usual tick.
-const BRISK_SPAN: Duration = Duration::from_secs(30);
 /// Long enough for the last interval to be over, and its pages delivered, well before the close.
 const PROMPT_SPAN: Duration = Duration::from_secs(1);
 
@@ -37,7 +36,7 @@ impl Pace {
     /// How often the driver calls [`Intake::tick`]. A sheet that a peer's book lists is fetched a whole tick later.
     /// That is two intervals at least, or we would fetch sheets that are waiting in our own queue.
     pub fn tick(self) -> Duration {
-        TICK.max(2 * self.interval())
+        timing::INTAKE_TICK.max(2 * self.interval())
     }
 }
 
@@ -52,7 +51,7 @@ impl Intake {
             return Pace::Prompt;
         }
         // Heartbeats that come early are from a peer whose clock is ahead of ours.
-        if time_left <= BRISK_SPAN || self.outages.has_heard_heartbeat() {
+        if time_left <= timing::NEAR_CLOSE || self.outages.has_heard_heartbeat() {
             return Pace::Brisk;
         }
         Pace::Calm

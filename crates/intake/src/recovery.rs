@@ -15,9 +15,9 @@
 //!
 //! We also take the books of the seals in the log, since we may have been among their holders.
 
-use crate::{BookName, Effect, Intake, Message, Report, TICK, quota::Allowance};
+use crate::{BookName, Effect, Intake, Message, Report, quota::Allowance};
 use bulkhead_primitives::OperatorId;
-use bulkhead_protocol::{incarnation::Life, ledger::Ledger};
+use bulkhead_protocol::{incarnation::Life, ledger::Ledger, timing};
 use bytes::Bytes;
 use std::{collections::BTreeMap, time::Duration};
 
@@ -203,7 +203,7 @@ impl Intake {
         let has_waited = self.ticks >= recovery.last_newcomer_tick + LAST_PEER_TICKS;
         let awaits_last_peer = is_in_doubt && !has_heard_everyone && !has_waited;
 
-        let waited = TICK.saturating_mul(self.ticks.try_into().unwrap_or(u32::MAX));
+        let waited = timing::INTAKE_TICK.saturating_mul(self.ticks.try_into().unwrap_or(u32::MAX));
         let is_grace_over =
             matches!(recovery.start, Start::Restarted { grace: Some(grace) } if waited >= grace);
         // Pages are not signed, so this is hearsay. If one peer's word did, two cheaters could keep us out for good.

@@ -9,9 +9,11 @@ use bulkhead_protocol::{
     receipt::Tally,
     seal::{Extent, Hold, Seal},
     sheet::{InspectedSheet, Refusal, Sheet},
+    timing,
 };
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 const SHARD: Shard = Shard { window: Window { deployment: 0, round: 0, stage: 0 }, index: 0 };
 const RESTARTED: Start = Start::Restarted { grace: None };
@@ -334,7 +336,7 @@ fn a_saved_sheet_outlives_every_disk_that_it_was_saved_on() {
 
 #[test]
 fn with_two_dead_only_a_disk_that_seems_current_goes_on_after_the_grace() {
-    let patient = Start::Restarted { grace: Some(10 * TICK) };
+    let patient = Start::Restarted { grace: Some(10 * timing::INTAKE_TICK) };
     for (records, start, goes_on) in [
         (usize::MAX, patient, true),
         (usize::MAX, RESTARTED, false),
@@ -402,7 +404,7 @@ fn two_cheaters_cannot_deny_a_current_disk_its_grace() {
     (bench.nodes[5].is_up, bench.nodes[6].is_up) = (false, false);
     bench.submit(&bench.sheet(0, 1), 0..5);
     bench.wait(1);
-    bench.restart(0, usize::MAX, Start::Restarted { grace: Some(10 * TICK) });
+    bench.restart(0, usize::MAX, Start::Restarted { grace: Some(10 * timing::INTAKE_TICK) });
     let slander = Report {
         your_life: 1,
         my_life: 0,
@@ -502,7 +504,9 @@ fn holders_still_have_a_book_after_a_power_cut_that_its_author_does_not_survive(
     bench.close(0..5);
     assert_eq!(bench.ledger.seals(SHARD).len(), 5);
     bench.nodes[0].is_up = false;
-    (1..7).for_each(|operator| bench.restart(operator, usize::MAX, Start::Restarted { grace: Some(TICK) }));
+    (1..7).for_each(|operator| {
+        bench.restart(operator, usize::MAX, Start::Restarted { grace: Some(timing::INTAKE_TICK) })
+    });
     assert_eq!(bench.agreed(), [bench.id(&sheet)].into());
 }
 

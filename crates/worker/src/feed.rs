@@ -16,18 +16,14 @@ use bulkhead_protocol::{
     feed::{Feed, Report, Served},
     folder::{Folder, Role},
     ledger::Ledger,
+    timing,
 };
 use futures::FutureExt;
 use rand::RngExt;
-use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, convert::Infallible, sync::Arc};
 use tokio::sync::mpsc;
 
 const LIMITS: Limits = Limits { kind: LinkKind::Feed, frame_bytes: 1 << 30, queue_bytes: 4 << 20 };
-const REDIAL: Duration = Duration::from_millis(50);
-/// How long to wait for the next frame before giving the link up.
-const SILENCE: Duration = Duration::from_secs(5);
-/// The same, once a later frame has come, and this one has probably been lost.
-const GAP: Duration = Duration::from_millis(250);
 
 /// The feed's frames in their order, over one link after another.
 struct Subscription {
@@ -56,14 +52,14 @@ impl Subscription {
                 tracing::debug!("lost the control node");
                 self.link = None;
                 self.early.clear();
-                self.host.sleep(REDIAL).await;
+                self.host.sleep(timing::BACKOFF_MIN).await;
             }
         }
     }
 
     async fn connect(&mut self) {
         let connecting = self.host.connect(&self.control, &self.key, self.key.public(), LIMITS);
-        self.link = self.host.timeout(SILENCE, connecting).await.and_then(Result::ok);
+        self.link = self.host.timeout(timing::GIVE_UP_AFTER, connecting).await.and_then(Result::ok);
         self.sequence = 0;
         if let Some(link) = &self.link {
             let hello = Report::Hello {
@@ -90,7 +86,7 @@ impl Subscription {
                 // Each word from the control node would repeat that warning.
                 self.link = None;
                 self.early.clear();
-                self.host.sleep(SILENCE).await;
+                self.host.sleep(timing::GIVE_UP_AFTER).await;
             }
             Role::Holder(_) | Role::Retired { .. } => {}
         }
@@ -99,10 +95,10 @@ impl Subscription {
 
     /// Reads until the frame whose turn it is has come. `None` if the link is no good.
     async fn receive_in_order(&mut self) -> Option<()> {
-        let (link, mut deadline) = (self.link.as_mut()?, self.host.now() + SILENCE);
+        let (link, mut deadline) = (self.link.as_mut()?, self.host.now() + timing::GIVE_UP_AFTER);
         while !self.early.contains_key(&self.sequence) {
             if !self.early.is_empty() {
-                deadline = deadline.min(self.host.now() + GAP);
+                deadline = deadline.min(self.host.now() + timing::RETRY);
             }
             let frame = self.host.timeout(deadline.since(self.host.now()), link.receiver.recv()).await??;
             let (sequence, feed) = codec::decode::<(u64, Feed)>(&frame).ok()?;

@@ -13,17 +13,15 @@ use bulkhead_protocol::{
     circuits::{Computing, Cost, Stall},
     feed::{Counters, Report},
     ledger::Entry,
+    timing,
 };
 use bulkhead_sharing::Evidence;
 use parking_lot::Mutex;
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::{Arc, Weak},
-    time::Duration,
 };
 use tokio::sync::mpsc;
-
-const HEARTBEAT: Duration = Duration::from_secs(1);
 
 pub struct Worker {
     pub host: Host,
@@ -133,7 +131,7 @@ impl Worker {
             self.report(&Report::Unstored(self.posts().iter().map(|post| post.first_unstored()).collect()));
             self.report_computing();
             self.press_evidence();
-            self.host.sleep(HEARTBEAT).await;
+            self.host.sleep(timing::HEARTBEAT).await;
         }
     }
 

@@ -4,7 +4,10 @@ use bulkhead_client::{Client, Ending, Error, Event, Fate, Focus, Order, Publishe
 use bulkhead_host::{Host, Runtime, Threads};
 use bulkhead_language::interface::Interface;
 use bulkhead_primitives::{AuctionId, Time, Window};
-use bulkhead_protocol::bidder::{Calendar, Interest};
+use bulkhead_protocol::{
+    bidder::{Calendar, Interest},
+    timing,
+};
 use bulkhead_workload::table;
 use serde_json::{Value as Json, json};
 use std::{
@@ -289,14 +292,13 @@ impl Bidder {
     }
 
     async fn sheets(&self) -> Result<()> {
-        const GLANCE: Duration = Duration::from_millis(100);
         let calendar = self.patiently(self.client.calendar()).await?;
         let round = self.window_seen(&calendar, self.last_stage())?.round;
         let give_up = self.host.now() + self.patience;
         let mut sheets = self.client.sheets(round).await?;
         while sheets.iter().any(|it| it.fate.is_none() && it.objection.is_none()) && self.host.now() < give_up
         {
-            self.host.sleep(GLANCE).await;
+            self.host.sleep(timing::BACKOFF_MIN).await;
             sheets = self.client.sheets(round).await?;
         }
         self.client.flush().await?;

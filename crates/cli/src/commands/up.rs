@@ -15,11 +15,10 @@ use bulkhead_protocol::{
     admin::{Phase, Status},
     motion::{Change, Schedule},
     operator::Policy,
+    timing,
 };
 use bulkhead_workload::Listing;
 use std::{convert::Infallible, path::PathBuf, time::Duration};
-
-const GLANCE: Duration = Duration::from_millis(500);
 
 /// Run a whole cluster on this machine until Ctrl-C
 ///
@@ -116,7 +115,7 @@ impl Arguments {
         );
         announce()?;
         loop {
-            host.sleep(GLANCE).await;
+            host.sleep(timing::RETRY).await;
             round = list_ahead(admin, deployment, auctions, round).await;
         }
     }

@@ -2,9 +2,9 @@ use crate::{node, supervisor};
 use anyhow::{Context, Result};
 use bulkhead_host::{Host, Runtime, Threads};
 use bulkhead_primitives::SecretKey;
-use bulkhead_protocol::operator::Operator;
+use bulkhead_protocol::{operator::Operator, timing};
 use bulkhead_worker::{Config, Health};
-use std::{ffi::c_long, path::PathBuf, time::Duration};
+use std::{ffi::c_long, path::PathBuf};
 use tokio::sync::watch;
 
 /// Freed memory goes back to the system after so many windows, so that one backlog does not set a worker's size.
@@ -72,11 +72,10 @@ pub fn run_on(arguments: Arguments, wrap: impl FnOnce(Host, &SecretKey, &Operato
 /// But the pages that it keeps count against `memory_bytes`. So from half of that on, it gives them back at once.
 fn keep_freed_memory(memory_bytes: u64) -> std::io::Result<()> {
     const HALF_AN_HOUR_MS: c_long = 30 * 60 * 1000;
-    const GLANCE: Duration = Duration::from_millis(50);
     set_purge_delay(HALF_AN_HOUR_MS);
     let watch = move || {
         loop {
-            std::thread::sleep(GLANCE);
+            std::thread::sleep(timing::BACKOFF_MIN);
             if resident_bytes() > memory_bytes / 2 {
                 set_purge_delay(0);
                 return_freed_memory();

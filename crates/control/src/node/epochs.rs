@@ -22,14 +22,13 @@ use bulkhead_primitives::{Digest, Epoch, Instant, OperatorId, Shard, Statement, 
 use bulkhead_protocol::{
     genesis::{NewEpoch, Unanimous},
     ledger::{Deployment, Entry, Ledger},
+    timing,
 };
 use bulkhead_sharing::{Holders, Seed, Seeds};
 use std::{collections::BTreeMap, mem, time::Duration};
 
 /// How often the age of unused seeds is saved before they go. A restart puts their erasure off by one such part.
 const AGE_SAVES: u32 = 240;
-/// Not counted in our own pulses, since a peer's may be slower.
-const PEER_SILENCE_MAX: Duration = Duration::from_secs(5);
 
 pub(super) struct Epochs {
     /// Complete, and checked against the log.
@@ -256,7 +255,7 @@ impl Node {
     /// Where nothing is deployed, no worker is missed.
     fn a_quorum_has_workers(&self, now: Instant) -> bool {
         let ours = self.own_standings();
-        let recent = self.standings.values().filter(|(heard, _)| now.since(*heard) <= PEER_SILENCE_MAX);
+        let recent = self.standings.values().filter(|(heard, _)| now.since(*heard) <= timing::GIVE_UP_AFTER);
         let all = recent.map(|(_, theirs)| theirs).chain([&ours]);
         let with_worker = all.filter(|its| its.is_empty() || its.iter().any(|it| it.serving.contains(&true)));
         with_worker.count() >= self.seat.committee.quorum()

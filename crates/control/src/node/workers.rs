@@ -15,6 +15,7 @@ use bulkhead_protocol::{
     circuits::Computing,
     feed::{Counters, Feed, Report, Served},
     ledger::{Deployment, Entry, Stand},
+    timing,
 };
 use bulkhead_sharing::Seeds;
 use std::{
@@ -22,10 +23,6 @@ use std::{
     time::Duration,
 };
 
-/// Workers report once a second, from when their feed starts.
-const SILENCE_MAX: Duration = Duration::from_secs(3);
-/// After this long without a quorum's standings, we take it that we are cut off.
-const CUT_OFF_AFTER: Duration = Duration::from_secs(5);
 const ADDRESS_BYTES_MAX: usize = 260;
 
 pub(super) struct Workers {
@@ -57,7 +54,7 @@ struct Worker {
 
 impl Worker {
     fn is_alive(&self, now: Instant) -> bool {
-        self.link.is_some() && now.since(self.heard) < SILENCE_MAX
+        self.link.is_some() && now.since(self.heard) < timing::SUSPECT_AFTER
     }
 
     fn fed(&mut self) -> Option<&mut Caller> {
@@ -191,7 +188,7 @@ impl Workers {
         let health = |worker: &Worker| match now.since(worker.heard) {
             _ if worker.is_alive(now) => Health::Alive,
             _ if is_waiting(worker) => Health::Awaited,
-            silence if silence < lost_after.max(2 * SILENCE_MAX) => Health::Awaited,
+            silence if silence < lost_after.max(2 * timing::SUSPECT_AFTER) => Health::Awaited,
             _ => Health::Lost,
         };
         self.all.iter().map(|worker| (&*worker.address, health(worker))).collect()
@@ -343,7 +340,7 @@ impl Node {
         let now = self.seat.host.now();
         // If it is we who stood still, or our clock that jumped, the workers' silence means nothing.
         let last = std::mem::replace(&mut self.workers.tended, now);
-        if now < last || now.since(last) > SILENCE_MAX + self.seat.pulse() {
+        if now.since(last) > timing::SUSPECT_AFTER + self.seat.pulse() {
             self.workers.all.iter_mut().for_each(|worker| worker.heard = now);
         }
         let now = self.seat.host.now();
@@ -351,7 +348,7 @@ impl Node {
             self.workers.last_in_touch = now;
         }
         // If we are cut off, we may have been replaced. Without ticks our workers dial again, and find out.
-        if now.since(self.workers.last_in_touch) < CUT_OFF_AFTER {
+        if now.since(self.workers.last_in_touch) < timing::GIVE_UP_AFTER {
             self.workers.feed(&Feed::Tick);
             self.seat_workers();
         }
@@ -384,7 +381,7 @@ impl Node {
     }
 
     fn is_in_touch(&self, now: Instant) -> bool {
-        let heard = self.standings.values().filter(|(heard, _)| now.since(*heard) < SILENCE_MAX);
+        let heard = self.standings.values().filter(|(heard, _)| now.since(*heard) < timing::SUSPECT_AFTER);
         heard.count() + 1 >= self.seat.committee.quorum()
     }
 

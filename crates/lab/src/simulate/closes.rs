@@ -29,7 +29,7 @@ use std::{
 };
 
 /// For the way through the log, and for what cheaters may add.
-const MOVE_SLACK: Duration = Duration::from_secs(6);
+const MOVE_SLACK: Duration = Duration::from_secs(10);
 const LEAST_TIME_MAX: Duration = Duration::from_secs(15);
 
 /// Clones share what was seen. It outlives every crash.

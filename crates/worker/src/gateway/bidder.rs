@@ -3,13 +3,14 @@
 //! Questions about the ledger are answered here. The rest is about one shard, and goes to its post, on this
 //! worker or on a sibling. A request that cannot be answered yet is dropped, and the bidder asks again.
 
-use super::{Account, GREETING_BYTES, GREETING_TIME, Gateway, account::Outlet, listing, subscription};
+use super::{Account, GREETING_BYTES, Gateway, account::Outlet, listing, subscription};
 use crate::{view::View, worker::Worker};
 use bulkhead_host::{Incoming, Limits, Link, LinkKind, Sender};
 use bulkhead_primitives::{PublicKey, Shard, codec};
 use bulkhead_protocol::{
     bidder::{MAX_REQUEST_BYTES, Reply, Request, Welcome, selection_digest},
     sheet::{MAX_SHEET_BYTES, Refusal, Sheet},
+    timing,
 };
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -19,7 +20,8 @@ const LIMITS: Limits =
 pub async fn attend(gateway: Arc<Gateway>, incoming: Incoming) {
     let (worker, mut link) =
         (&gateway.worker, incoming.admit(Limits { frame_bytes: GREETING_BYTES, ..LIMITS }));
-    let Some(welcome) = worker.host.timeout(GREETING_TIME, identify(worker, &mut link)).await.flatten()
+    let Some(welcome) =
+        worker.host.timeout(timing::STEP_TIMEOUT, identify(worker, &mut link)).await.flatten()
     else {
         return;
     };

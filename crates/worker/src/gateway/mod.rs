@@ -18,19 +18,18 @@ use crate::{
 };
 use bulkhead_host::{Incoming, Limits, Listener, Task};
 use bulkhead_primitives::{DeploymentId, OperatorId, Party, PublicKey, codec};
+use bulkhead_protocol::timing;
 use parking_lot::Mutex;
 use std::{
     collections::{BTreeMap, VecDeque},
     sync::Arc,
-    time::Duration,
 };
 
 const BIDDER_LINKS_MAX: usize = 8;
 const STRANGER_LINKS_MAX: usize = 256;
 /// Links from siblings, or another operator's that have not yet said what they are for.
 const OPERATOR_LINKS_MAX: usize = 4096;
-/// How long a caller has to say what it comes for, and in how many bytes.
-const GREETING_TIME: Duration = Duration::from_secs(10);
+/// In how many bytes a caller must say what it comes for.
 const GREETING_BYTES: usize = 1024;
 
 struct Gateway {
@@ -82,7 +81,7 @@ async fn greet(gateway: Arc<Gateway>, operator: OperatorId, incoming: Incoming) 
     let worker = &gateway.worker;
     let kind = incoming.kind();
     let mut link = incoming.admit(Limits { kind, frame_bytes: GREETING_BYTES, ..SIBLING_LIMITS });
-    let frame = worker.host.timeout(GREETING_TIME, link.receiver.recv()).await.flatten();
+    let frame = worker.host.timeout(timing::STEP_TIMEOUT, link.receiver.recv()).await.flatten();
     let Some(Ok(greeting)) = frame.map(|frame| codec::decode::<Greeting>(&frame)) else { return };
     if greeting.kind() != kind {
         return;
@@ -91,7 +90,7 @@ async fn greet(gateway: Arc<Gateway>, operator: OperatorId, incoming: Incoming) 
         (Greeting::Sibling, true) => relay::attend(&gateway, link).await,
         (Greeting::Bequest { deployment, index }, true) => {
             if let Some(post) = worker.post(deployment, index) {
-                worker.host.timeout(GREETING_TIME, post.inherit(link)).await;
+                worker.host.timeout(timing::STEP_TIMEOUT, post.inherit(link)).await;
             }
         }
         (Greeting::Carry(shard), _) => {

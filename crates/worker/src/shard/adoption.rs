@@ -9,7 +9,10 @@ use super::{
 };
 use crate::{Error, wire::Note};
 use bulkhead_primitives::{OperatorId, Window};
-use bulkhead_protocol::record::{PIECE_BYTES, Piece, Record};
+use bulkhead_protocol::{
+    record::{PIECE_BYTES, Piece, Record},
+    timing,
+};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use std::{
@@ -19,8 +22,6 @@ use std::{
 };
 use tokio::sync::mpsc;
 
-/// How long we wait for an answer before asking again.
-const RETRY: Duration = Duration::from_millis(500);
 /// A peer is passed over if its pieces take longer than this each, on average, times the laps so far.
 const PIECE_TIME: Duration = Duration::from_secs(2);
 const PIECES_AT_ONCE: usize = 4;
@@ -80,7 +81,7 @@ pub async fn fill_gaps(post: Arc<Post>) -> Result<(), Error> {
             }
         }
         laps = if is_stuck { laps.saturating_add(1) } else { 1 };
-        host.sleep(RETRY).await;
+        host.sleep(timing::HEDGE).await;
     }
 }
 
@@ -126,7 +127,7 @@ impl<'a> Download<'a> {
                 }
             }
         };
-        worker.host.timeout(RETRY * self.laps.min(8), gather).await;
+        worker.host.timeout(timing::HEDGE * self.laps.min(8), gather).await;
         let is_confirmed = offers.len() >= committee.witnesses();
         let shortest = offers.into_iter().min_by_key(|(_, piece)| piece.of);
         shortest.filter(|(_, piece)| is_confirmed || piece.of <= UNCONFIRMED_PIECES_MAX)
@@ -149,7 +150,7 @@ impl<'a> Download<'a> {
                     }
                 }
             };
-            post.worker.host.timeout(2 * RETRY, receive).await;
+            post.worker.host.timeout(2 * timing::HEDGE, receive).await;
         }
         pieces
     }

@@ -12,17 +12,12 @@ use crate::{
 use bulkhead_host::Link;
 use bulkhead_language::interface::StateKey;
 use bulkhead_primitives::{Committee, Digest, OperatorId, Shard, Window, codec};
-use bulkhead_protocol::{record::Carry, results::Publication};
+use bulkhead_protocol::{record::Carry, results::Publication, timing};
 use bytes::Bytes;
 use futures::future::select_all;
-use std::{collections::BTreeSet, time::Duration};
+use std::collections::BTreeSet;
 use tokio::sync::Semaphore;
 
-/// Our own operator is asked first. One more is asked, besides, each time that this passes.
-const HEDGE_DELAY: Duration = Duration::from_millis(250);
-const RETRY: Duration = Duration::from_millis(500);
-/// How long either side waits for the other's next step.
-const STEP_TIMEOUT: Duration = Duration::from_secs(10);
 /// How many transfers one operator may have under way with one shard.
 const TRANSFERS_MAX: usize = 4;
 /// What a frame may take once it is decoded. A page of the shortest entries takes a quarter of this.
@@ -45,7 +40,8 @@ pub async fn fetch(post: &Post, shard: Shard, wanted: &BTreeSet<StateKey>) -> Ve
     let size = worker.roster.committee().size();
     let keep_asking = |turn: usize| async move {
         let operator = OperatorId(((worker.me.index() + turn) % size) as u8);
-        worker.host.sleep(HEDGE_DELAY * turn as u32).await;
+        // Our own operator is asked first, and one more each time that this passes.
+        worker.host.sleep(timing::RETRY * turn as u32).await;
         loop {
             if let Some(carries) = fetch_from(post, operator, shard, wanted).await {
                 if operator != worker.me {
@@ -53,7 +49,7 @@ pub async fn fetch(post: &Post, shard: Shard, wanted: &BTreeSet<StateKey>) -> Ve
                 }
                 return carries;
             }
-            worker.host.sleep(RETRY).await;
+            worker.host.sleep(timing::HEDGE).await;
         }
     };
     let attempts: Vec<_> = (0..size).map(keep_asking).map(Box::pin).collect();
@@ -72,10 +68,10 @@ async fn fetch_from(
     let host = &worker.host;
     let address = worker.view().route(operator, post.deployment, shard.index)?.to_owned();
     let connecting = host.connect(&address, &worker.key, worker.roster.key(operator)?, CARRY_LIMITS);
-    let mut link = host.timeout(STEP_TIMEOUT, connecting).await?.ok()?;
+    let mut link = host.timeout(timing::STEP_TIMEOUT, connecting).await?.ok()?;
     link.sender.send(codec::encode(&Greeting::Carry(shard)));
 
-    let frame = host.timeout(STEP_TIMEOUT, link.receiver.recv()).await??;
+    let frame = host.timeout(timing::STEP_TIMEOUT, link.receiver.recv()).await??;
     let (publication, page_digests): (Publication, Vec<Digest>) =
         codec::decode_within(&frame, DECODED_BYTES_MAX).ok()?;
     // An earlier window's carry is certified too, and would turn a key's state back.
@@ -90,7 +86,7 @@ async fn fetch_from(
     let mut found = Vec::new();
     for digest in page_digests {
         link.sender.send(codec::encode(&true));
-        let frame = host.timeout(STEP_TIMEOUT, link.receiver.recv()).await??;
+        let frame = host.timeout(timing::STEP_TIMEOUT, link.receiver.recv()).await??;
         let page: Vec<Bytes> = codec::decode_within(&frame, DECODED_BYTES_MAX).ok()?;
         if Carry::page_digest(&page) != digest {
             tracing::warn!(path = "carry-refused", %operator, %shard, "a page is not the certified one");
@@ -123,19 +119,19 @@ impl Post {
         }
 
         let (transfers, allowance) = self.carry_readers.0.get(reader.index())?;
-        let _transfer = host.timeout(STEP_TIMEOUT, transfers.acquire()).await?.ok()?;
+        let _transfer = host.timeout(timing::STEP_TIMEOUT, transfers.acquire()).await?.ok()?;
         host.sleep(allowance.debt(host.now())).await;
-        let announcement = host.timeout(STEP_TIMEOUT, self.archive.announcement(window)).await?;
+        let announcement = host.timeout(timing::STEP_TIMEOUT, self.archive.announcement(window)).await?;
         let carry = &announcement.edition.results.carry;
         allowance.charge(TRANSFER_BYTES + carry.0.iter().map(Bytes::len).sum::<usize>(), host.now());
 
         link.sender.send(codec::encode(&(&announcement.publication, carry.page_digests())));
         for page in carry.pages() {
-            host.timeout(STEP_TIMEOUT, link.receiver.recv()).await??;
+            host.timeout(timing::STEP_TIMEOUT, link.receiver.recv()).await??;
             link.sender.send(codec::encode(&page));
         }
         // Closing the link first could cut the last page short.
-        host.timeout(STEP_TIMEOUT, link.receiver.recv()).await;
+        host.timeout(timing::STEP_TIMEOUT, link.receiver.recv()).await;
         Some(())
     }
 }

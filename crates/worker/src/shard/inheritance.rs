@@ -24,13 +24,13 @@ use crate::{
 };
 use bulkhead_host::Link;
 use bulkhead_primitives::{DeploymentId, Window, codec};
+use bulkhead_protocol::timing;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 /// Before each offer. Most heirs have no need of one by then.
 const PAUSE: Duration = Duration::from_secs(2);
-const PATIENCE: Duration = Duration::from_secs(10);
 
 /// The heir's answer to an offer.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -89,14 +89,14 @@ pub async fn bequeath(worker: Arc<Worker>, deployment: DeploymentId, index: u16)
     worker.host.sleep(PAUSE).await;
     let Some(mark) = Mark::left_behind(&worker, deployment, index).await? else { return Ok(()) };
     loop {
-        match worker.host.timeout(PATIENCE, offer(&worker, deployment, index)).await.flatten() {
+        match worker.host.timeout(timing::STEP_TIMEOUT, offer(&worker, deployment, index)).await.flatten() {
             Some((Need::DiskThatSaw(life), mut link)) => {
                 // Otherwise it may need this disk later in the chain.
                 if let Some(gap) = mark.history.gap_after(life) {
                     let estate = estate(&worker, deployment, index).await?;
                     let is_current = has_witnessed(&worker, deployment, index, life);
                     link.sender.send(codec::encode(&Bequest { estate, gap, is_current }));
-                    worker.host.timeout(PATIENCE, link.receiver.recv()).await;
+                    worker.host.timeout(timing::STEP_TIMEOUT, link.receiver.recv()).await;
                 }
             }
             Some((Need::Nothing, _)) => return Ok(()),

@@ -15,12 +15,10 @@ use bulkhead_protocol::{
     feed::{Report, Served},
     incarnation::{Incarnation, Life, Scope},
     ledger::Entry,
+    timing,
 };
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
-use std::time::Duration;
-
-const RETRY: Duration = Duration::from_millis(300);
 
 #[derive(Serialize, Deserialize)]
 enum Note {
@@ -173,7 +171,7 @@ pub async fn begin(
         let announcement = Report::Submit(Entry::Incarnation(worker.sign(mine.clone())));
         let ordered = || worker.view.until(|view| view.ledger.life(scope, worker.me) >= life);
         worker.report(&announcement);
-        while worker.host.timeout(RETRY, ordered()).await.is_none() {
+        while worker.host.timeout(timing::RETRY, ordered()).await.is_none() {
             worker.report(&announcement);
         }
         if latest().as_ref() == Some(&mine) {

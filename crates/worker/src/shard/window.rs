@@ -28,14 +28,12 @@ use bulkhead_protocol::{
     ledger::{BACKLOG_ROUNDS, Stand},
     record::Record,
     results::{Attestation, Cleared, Publication},
+    timing,
 };
 use parking_lot::Mutex;
 use std::{convert::Infallible, future::pending, sync::Arc, time::Duration};
 use tokio::sync::{mpsc, oneshot};
 
-const RETRY: Duration = Duration::from_millis(250);
-/// How long after a window's publication we go on computing it alone, before also asking for its record.
-const PATIENCE: Duration = Duration::from_millis(500);
 /// Writing the record waits this long, so as not to compete with the results on their way to the bidders.
 pub const LULL: Duration = Duration::from_millis(300);
 
@@ -227,7 +225,7 @@ impl Live {
         let report = Report::Computed(cleared);
         while self.mailbox.publication.read(Option::is_none) {
             worker.report(&report);
-            worker.host.sleep(RETRY).await;
+            worker.host.sleep(timing::RETRY).await;
         }
     }
 
@@ -239,14 +237,16 @@ impl Live {
         let own = codec::encode(&Note::Vote(votes[0].clone()));
         let certificate = loop {
             post.counterparts.broadcast(own.clone());
-            if let Some(certificate) = worker.host.timeout(RETRY, self.gather(&cleared, &mut votes)).await {
+            if let Some(certificate) =
+                worker.host.timeout(timing::RETRY, self.gather(&cleared, &mut votes)).await
+            {
                 break Report::Cleared(certificate);
             }
         };
         tracing::debug!(shard = %cleared.shard, "certified");
         while self.mailbox.publication.read(Option::is_none) {
             worker.report(&certificate);
-            worker.host.sleep(RETRY).await;
+            worker.host.sleep(timing::RETRY).await;
             post.counterparts.broadcast(own.clone());
         }
     }
@@ -278,16 +278,16 @@ impl Live {
         // The control node tells us unasked, unless the window was published while we were away.
         if worker.view.read(is_open) {
             worker.view.until(|view| !is_open(view)).await;
-            worker.host.timeout(RETRY, self.publication()).await;
+            worker.host.timeout(timing::RETRY, self.publication()).await;
         }
         while self.mailbox.publication.read(Option::is_none) {
             worker.report(&Report::WantPublished { from: self.window, index: post.index });
-            worker.host.timeout(RETRY, self.publication()).await;
+            worker.host.timeout(timing::RETRY, self.publication()).await;
         }
         tokio::select! {
             biased;
             () = self.mailbox.progress.until(|progress| progress.announced) => pending().await,
-            record = async { worker.host.sleep(PATIENCE).await; adoption::adopt(post, self.window).await } => record,
+            record = async { worker.host.sleep(timing::HEDGE).await; adoption::adopt(post, self.window).await } => record,
         }
     }
 }
