@@ -148,3 +148,5 @@ If you read only five, read 01, 40, 71, 100 and 125.
 | [172](172-checks-that-did-not-check.md) | Checks that did not check |
 | [155](155-generations-of-folders.md) | Generations of folders |
 | [156](156-workers-lost-in-turn.md) | Workers lost in turn |
+| [178](178-two-clocks.md) | Two clocks |
+| [179](179-timers-in-one-place.md) | Timers in one place, and a bidder that is far away |
