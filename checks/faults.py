@@ -108,7 +108,7 @@ SCHEDULES = [
     Schedule("far-liar-and-wipes", "lane", 3, "lie:2 wipe:5@0.8+1 wipe:5@17+1", FAR),
     Schedule("far-liars-midway", "capacity", 1, "lie:0@0.8 lie:6@2.5", FAR),
     Schedule("far-cold-and-two-faced", "market", 1, "two-faced:3 rollback:1@3+1", f"{FAR} --cold"),
-    # Pools are lost just before the seals, so the operators differ on which circuits are prepared.
+    # Pools are lost just before the seals, so the operators differ in what they have prepared.
     Schedule("far-pools-lost", "lane", 3, "wipe:1@-2+0.5 kill:2@-1.5+0.5 kill:1@12+0.5 kill:2@16+0.5", FAR),
     Schedule("far-stalled-twice", "lane", 2, "stall:leader@0 stall:leader@0", FAR),
     Schedule("far-all-killed", "lane", 2, "lie:3 kill:all@1.2+2", FAR, many_faulty=True, outage=True),

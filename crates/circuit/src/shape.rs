@@ -50,14 +50,13 @@ impl Shape {
         if self.wide { Self::narrow(self.ands_per_layer()) } else { self }
     }
 
-    /// For work that is done for every row many times over. It could drain any pool of prepared products, and it
-    /// keeps the link so busy that one stream's bits cannot hide behind another's waiting.
-    /// By the usual prices a search takes two thirds more products and half as many more bits, for a quarter fewer exchanges.
+    /// For work that is done for every row many times over. It keeps the link so busy that one stream's bits cannot
+    /// hide behind another's waiting.
     pub fn thrifty(self) -> Self {
         if !self.wide {
             return self;
         }
-        Self::wide(self.exchange / 2, self.product.max(Self::OPENED_BIT / 4))
+        Self::wide(self.exchange / 2, self.product)
     }
 
     /// Of so many gates.

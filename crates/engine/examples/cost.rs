@@ -60,21 +60,16 @@ fn main() -> Result<()> {
     let counts: Vec<usize> = (0..batches[0].inputs.len()).map(count).collect();
     let bids = counts.iter().sum::<usize>() as f64;
 
-    println!(
-        "{bids} bids\n    circuits | products a bid | estimated | opened bits a bid | exchanges | core-ms"
-    );
-    for (name, engine) in [("prepared", engine.clone()), ("unprepared", engine.unprepared())] {
-        if arguments.trace {
-            block_on(engine.clear(&batches[0], &mut Untimed { trace: true, ..Untimed::default() }))?;
-        }
-        let runs: Vec<_> = (0..arguments.runs).map(|_| measure(&engine, &batches)).collect::<Result<_>>()?;
-        let cost = runs.into_iter().min_by_key(|cost| cost.time).context("no runs")?;
-        let estimated = engine.estimate(2_000, &counts)[0].and_gates;
-        let [ands, estimated, opened] =
-            [cost.ands, estimated, cost.opened_bits].map(|count| count as f64 / bids);
-        let (exchanges, ms) = (cost.exchanges, cost.time.as_secs_f64() * 1e3);
-        println!("{name:>12} | {ands:14.1} | {estimated:9.1} | {opened:17.1} | {exchanges:9} | {ms:7.1}");
+    if arguments.trace {
+        block_on(engine.clear(&batches[0], &mut Untimed { trace: true, ..Untimed::default() }))?;
     }
+    let runs: Vec<_> = (0..arguments.runs).map(|_| measure(&engine, &batches)).collect::<Result<_>>()?;
+    let cost = runs.into_iter().min_by_key(|cost| cost.time).context("no runs")?;
+    let estimated = engine.estimate(2_000, &counts)[0].and_gates;
+    let [ands, estimated, opened] = [cost.ands, estimated, cost.opened_bits].map(|count| count as f64 / bids);
+    let ms = cost.time.as_secs_f64() * 1e3;
+    println!("{bids} bids\nproducts a bid | estimated | opened bits a bid | exchanges | core-ms");
+    println!("{ands:14.1} | {estimated:9.1} | {opened:17.1} | {:9} | {ms:7.1}", cost.exchanges);
     Ok(())
 }
 

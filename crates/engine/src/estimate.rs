@@ -27,10 +27,9 @@ const FASTEST_MEGABITS: u64 = 2_500;
 const WIDE_STREAMS: u8 = 8;
 /// So only about one bit in so many holds anything up.
 const OVERLAP: u64 = 2;
-/// A product that is ready costs only the drawing of its mask.
-const PREPARED_PRODUCT: u64 = Shape::OPENED_BIT / 8;
-/// One that is made on demand costs a whole bit to each peer, where a folded opening costs half of one.
-const UNPREPARED_PRODUCT: u64 = 2 * Shape::OPENED_BIT;
+/// One and a half opened bits. A product costs a bit to each peer whenever it is made, and the wide gates that spend
+/// products also open more bits. The price never depends on how many are ready, so no operator's word picks a circuit.
+const PRODUCT_PRICE: u64 = 3 * Shape::OPENED_BIT / 2;
 /// A real round's sizes are not known in advance, so a dry run takes auctions in these proportions.
 const SAMPLE: [usize; 8] = [8, 2, 24, 4, 12, 3, 6, 5];
 /// A dry run has no more bids than this in its mean auction, and no more auctions. The rest is scaled.
@@ -116,7 +115,7 @@ pub fn shape(compiled: &Compiled, network: Network) -> Shape {
         );
     }
     let opened_bits = 2 * usable_bits / u64::from(WIDE_STREAMS);
-    Shape::wide(OVERLAP * opened_bits * Shape::OPENED_BIT, PREPARED_PRODUCT)
+    Shape::wide(OVERLAP * opened_bits * Shape::OPENED_BIT, PRODUCT_PRICE)
 }
 
 fn peers(compiled: &Compiled) -> u64 {
@@ -142,14 +141,6 @@ impl Engine {
         let mut joint = InTheClear::default();
         self.clear(&batch, &mut joint).now_or_never()?.ok()?;
         Some(joint.usage)
-    }
-
-    /// With the circuits that are quickest when no product has been prepared. They give the same results.
-    pub fn unprepared(&self) -> Self {
-        if !self.shape.is_wide() {
-            return self.clone();
-        }
-        self.clone().with_shape(Shape::wide(self.shape.exchange, UNPREPARED_PRODUCT))
     }
 
     /// The cost of each stage of so many auctions with so many bids in all for each input.

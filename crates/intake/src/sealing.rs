@@ -34,7 +34,6 @@ pub(crate) struct Sealing {
     pub ticks_closed: u64,
     /// The ledger's count of moves. Seals with any other are void.
     pub moves: u64,
-    prepared_percent: u8,
     own: Option<Signed<Seal>>,
     claims: BTreeMap<OperatorId, Claim>,
     /// The agreed set of this shard, once it is fixed and all here.
@@ -81,21 +80,11 @@ impl Intake {
             tracing::info!(path = "seal-voided", %shard, "the close has moved after we had closed");
             self.outages.is_suspended = true;
         }
-        let Sealing { is_closed_for_good, prepared_percent, .. } = self.sealing;
-        self.sealing = Sealing {
-            closed: is_closed_for_good,
-            is_closed_for_good,
-            moves,
-            prepared_percent,
-            ..Sealing::default()
-        };
+        let is_closed_for_good = self.sealing.is_closed_for_good;
+        self.sealing =
+            Sealing { closed: is_closed_for_good, is_closed_for_good, moves, ..Sealing::default() };
         self.assembly = Default::default();
         self.cutoff = Default::default();
-    }
-
-    /// Sets what our seal will say of the pool, if it has not been signed yet.
-    pub fn note_prepared(&mut self, percent: u8) {
-        self.sealing.prepared_percent = percent;
     }
 
     pub fn is_closed(&self) -> bool {
@@ -130,7 +119,6 @@ impl Intake {
                 life: self.seat.life,
                 moves: self.sealing.moves,
                 book: Extent::of(&self.book.ids),
-                prepared_percent: self.sealing.prepared_percent,
             };
             let seal = Signed::new(seal, ledger.roster(), self.seat.me, &self.seat.key);
             self.assembly.add_seal(seal.clone());

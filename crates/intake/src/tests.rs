@@ -271,7 +271,7 @@ fn is_held(bench: &mut Bench, sheets: Vec<Sheet>) -> bool {
         Message::Sealed(fixtures::sign(
             &bench.ledger,
             book.author,
-            Seal { shard: SHARD, life: 0, moves: 0, book: extent, prepared_percent: 0 },
+            Seal { shard: SHARD, life: 0, moves: 0, book: extent },
         )),
         Message::Sheets(sheets),
     ] {
@@ -425,7 +425,7 @@ fn two_cheaters_cannot_deny_a_current_disk_its_grace() {
 fn holders_that_keep_restarting_cannot_keep_a_seal_out_of_the_log() {
     let Bench { mut ledger, mut nodes, mut random, .. } = Bench::new(0);
     let (author, intake) = (OperatorId(6), &mut nodes[6].intake);
-    let seal = Seal { shard: SHARD, life: 0, moves: 0, book: Extent::of(&[]), prepared_percent: 0 };
+    let seal = Seal { shard: SHARD, life: 0, moves: 0, book: Extent::of(&[]) };
     intake.close(&ledger);
     for _ in 0..5 {
         for holder in (0..6).map(OperatorId) {

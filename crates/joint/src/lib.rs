@@ -184,16 +184,6 @@ impl Computation {
         warmth::keep_warm(&self.shared).await;
     }
 
-    /// How much of what these gates need is ready, in hundredths.
-    pub fn prepared_percent(&self, usage: &Usage, streams: u8) -> u8 {
-        let needed = self.blocks_for(usage, streams);
-        let pool = self.shared.pool.lock();
-        let all: u64 = needed.iter().map(|&(_, blocks)| u64::from(blocks)).sum();
-        let ready: u64 =
-            needed.iter().map(|&(series, blocks)| u64::from(blocks.min(pool.ready_blocks(series)))).sum();
-        (100 * ready / all.max(1)) as u8
-    }
-
     fn blocks_for(&self, usage: &Usage, streams: u8) -> Vec<(Series, u32)> {
         let shape = self.shared.context.shape;
         let streams = streams.min(shape.streams());

@@ -122,10 +122,6 @@ impl Pool {
         Pace { depth: pace.depth * stretch(context), patience: pace.patience + trip_ticks / 2, ..pace }
     }
 
-    pub fn ready_blocks(&self, series: Series) -> u32 {
-        self.supplies.get(&series).map_or(0, |supply| supply.ready.len() as u32)
-    }
-
     pub fn ready_products(&self, shape: Shape) -> u64 {
         let mut products = 0;
         for (series, supply) in &self.supplies {

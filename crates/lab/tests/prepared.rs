@@ -1,4 +1,4 @@
-//! Which circuits clear a window follows from the seals in the log, and never from an operator's own pool.
+//! How many products an operator has ready decides its speed, and never its circuits.
 //!
 //! Every staged run also checks each result against the central program, and that no operator ever sends two
 //! different vectors under one name.
@@ -9,7 +9,7 @@ use bulkhead_compiler::Network;
 use bulkhead_joint::wire::Message as Joint;
 use bulkhead_lab::{
     intercept::{Insider, Line, Meddler, Message},
-    simulate::{Scenario, Staged, stage},
+    simulate::{Scenario, stage},
 };
 use bulkhead_workload::Arbitrary;
 
@@ -21,28 +21,18 @@ fn scenario() -> Scenario {
     Scenario::calm().deploying_on(APART, LANE, |interface| plan.generate(interface)).unwrap()
 }
 
-/// What the seals of the round with bids say of their signers' pools.
-fn percents(staged: &Staged) -> Vec<u8> {
-    let (record, _) = &staged.audits[0];
-    record.shards[0].seals.iter().map(|seal| seal.statement.prepared_percent).collect()
-}
-
 #[test]
 fn the_pool_is_ready_by_the_close_and_no_stream_waits_for_it() {
     let staged = stage(0, scenario(), async |_| {}).unwrap();
-    assert_eq!(percents(&staged), [100; 5]);
-    assert_eq!(staged.took("wide-prepared"), 7);
     assert_eq!(staged.took("joint-pool-dry"), 0);
 }
 
 #[test]
-fn with_empty_pools_everyone_takes_the_circuits_that_need_fewer_products() {
+fn with_empty_pools_the_products_are_made_on_demand() {
     let mut scenario = scenario();
     scenario.policy.cold = true;
     let staged = stage(1, scenario, async |_| {}).unwrap();
-    assert_eq!(percents(&staged), [0; 5]);
-    assert_eq!(staged.took("wide-prepared"), 0);
-    assert!(staged.took("wide-unprepared") >= 7 && staged.took("joint-pool-dry") > 0);
+    assert!(staged.took("joint-pool-dry") > 0);
 }
 
 /// Keeps all products from operators 0 and 1 until they have begun to compute.
@@ -65,10 +55,9 @@ impl Meddler for EmptyPools {
 
 /// If they chose by their own pools, they would put the others' masks on other gates.
 #[test]
-fn operators_with_empty_pools_take_the_circuits_that_the_log_chose() {
+fn operators_with_empty_pools_take_the_same_circuits_as_the_rest() {
     let mut scenario = scenario();
     scenario.meddlers.push(Box::new(|| Box::new(EmptyPools::default())));
     let staged = stage(2, scenario, async |_| {}).unwrap();
     assert!(staged.took("joint-pool-dry") > 0);
-    assert_eq!(staged.took("wide-prepared"), 7);
 }

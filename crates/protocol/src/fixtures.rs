@@ -106,7 +106,7 @@ pub fn held_seal(ledger: &Ledger, shard: Shard, signer: OperatorId) -> HeldSeal 
 pub fn held_book(ledger: &Ledger, shard: Shard, signer: OperatorId, book: Extent) -> HeldSeal {
     let life = |operator| ledger.life(Scope::of(shard), operator);
     let moves = ledger.deployment(shard.window.deployment).map_or(0, |it| it.moves().count(shard));
-    let seal = Seal { shard, life: life(signer), moves, book, prepared_percent: 0 };
+    let seal = Seal { shard, life: life(signer), moves, book };
     let hold = |holder| sign(ledger, holder, Hold { author: signer, seal, life: life(holder) });
     let committee = ledger.roster().committee();
     let holds = committee.peers(signer).take(committee.quorum() - 1).map(hold).collect();

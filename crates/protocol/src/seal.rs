@@ -32,9 +32,6 @@ pub struct Seal {
     /// only then may its signer give receipts again.
     pub moves: u64,
     pub book: Extent,
-    /// How much of the products that the signer expects to need it has ready. Nobody can check this, so it may
-    /// decide nothing but speed.
-    pub prepared_percent: u8,
 }
 
 impl Statement for Seal {
@@ -65,16 +62,4 @@ pub struct HeldSeal {
 /// Names the agreed set that these seals make, in the order of the log.
 pub fn agreed_set_digest(seals: &[Signed<Seal>]) -> Digest {
     Digest::of("agreed set", seals)
-}
-
-/// With less than this ready, circuits that need fewer products are quicker, although they are deeper.
-pub const PREPARED_FROM_PERCENT: u8 = 55;
-
-/// Whether a shard with these seals is cleared with the circuits that count on prepared products.
-///
-/// The circuits pick the mask of every gate, so the choice follows from the log alone, and never from a local pool.
-/// The median lies between two honest operators' figures.
-pub fn is_prepared(seals: &[Signed<Seal>]) -> bool {
-    let prepared = seals.iter().filter(|seal| seal.statement.prepared_percent >= PREPARED_FROM_PERCENT);
-    2 * prepared.count() > seals.len()
 }

@@ -112,16 +112,13 @@ fn lane_is_within_half_again_of_a_circuit_made_by_hand() {
 
 /// One stream's part of a normal round, between operators who are 60 ms apart.
 #[test]
-fn lane_takes_at_most_26_exchanges_and_far_fewer_products_when_none_is_prepared() {
+fn lane_takes_at_most_32_exchanges_and_400_products_a_bid() {
     let network = bulkhead_compiler::Network { round_trip_micros: 60_000, megabits_per_second: 1_000 };
     let options = bulkhead_compiler::Options { network, ..Default::default() };
-    let prepared = Engine::new(bulkhead_compiler::compile(&rule("lane"), options).unwrap().into());
-    let workload = traffic(&prepared, 250);
-    let quick = rehearse(&prepared, &workload).unwrap();
-    let thrifty = rehearse(&prepared.unprepared(), &workload).unwrap();
-    assert!(quick.joints[0].exchanges <= 26, "{}", quick.joints[0].exchanges);
-    assert!(2 * thrifty.joints[0].ands < quick.joints[0].ands);
-    assert_eq!(compare(&quick.lines, &thrifty.lines), []);
+    let engine = Engine::new(bulkhead_compiler::compile(&rule("lane"), options).unwrap().into());
+    let joint = &rehearse(&engine, &traffic(&engine, 250)).unwrap().joints[0];
+    assert!(joint.exchanges <= 32, "{}", joint.exchanges);
+    assert!(joint.ands <= 400 * 200 * 250, "{}", joint.ands);
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use crate::{examples::engine_for, scattered::Scattered};
 use bulkhead_compiler::Network;
-use bulkhead_engine::{Engine, rehearse_with};
+use bulkhead_engine::{Engine, Shape, rehearse_with};
 use bulkhead_workload::{Arbitrary, compare, evaluate};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
@@ -124,10 +124,10 @@ fn random_rules_give_the_central_results_on_wide_gates() {
         let mut writer = Writer(StdRng::seed_from_u64(seed));
         let source = rule(writer.one_of(&TYPES), writer.one_of(&TYPES), &writer.aggregate());
         println!("seed {seed}: {source}");
-        let prepared = engine_for(&source, *NETWORKS.choose(&mut writer.0).unwrap());
-        assert!(prepared.has_wide_gates());
+        let engine = engine_for(&source, *NETWORKS.choose(&mut writer.0).unwrap());
+        assert!(engine.has_wide_gates());
         let [auctions, members] = [[1, 2], [3, 4], [2, 12]][seed as usize % 3];
-        for engine in [prepared.unprepared(), prepared] {
+        for _ in 0..2 {
             let doublings = writer.0.random_range(0..16);
             let engine = as_if_larger(&engine, writer.0.random_range(1 << doublings..2 << doublings));
             check(&source, &engine, Arbitrary { rounds: 1, auctions, members, seed, ..Arbitrary::default() });
@@ -140,7 +140,10 @@ fn random_rules_give_the_central_results_on_wide_gates() {
 fn a_division_by_one_of_two_constants_clears_in_batches_of_every_size() {
     let source =
         rule("u32", "u8", "rows.min_by(|row| row.a / (if row.f { 250 } else { 365 })).map(|row| row.sender)");
-    let engine = engine_for(&source, NETWORKS[1]).unprepared();
+    let engine = engine_for(&source, NETWORKS[1]);
+    // The price of a product at which it failed.
+    let shape = Shape::wide(engine.shape().exchange, 2 * Shape::OPENED_BIT);
+    let engine = engine.with_shape(shape);
     let mut times = 1;
     while times < 1 << 20 {
         check(&source, &as_if_larger(&engine, times), Arbitrary { rounds: 1, ..Arbitrary::default() });

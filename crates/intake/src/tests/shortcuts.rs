@@ -8,7 +8,7 @@ const HOLDER: usize = 1;
 /// Operator 0 shows the holder a book of these sheets and seals it, but hands no sheet over.
 fn show_book(bench: &mut Bench, sheets: &[Sheet]) {
     let ids: Vec<_> = sheets.iter().map(|sheet| bench.id(sheet)).collect();
-    let seal = Seal { shard: SHARD, life: 0, moves: 0, book: Extent::of(&ids), prepared_percent: 0 };
+    let seal = Seal { shard: SHARD, life: 0, moves: 0, book: Extent::of(&ids) };
     let book = BookName { author: AUTHOR, life: 0 };
     let page = Message::Page { book, start: 0, ids, sheets: seal.book.sheets };
     tell(bench, AUTHOR, page);
@@ -35,7 +35,7 @@ fn has_fetched(bench: &Bench) -> bool {
 }
 
 fn empty_seal() -> Seal {
-    Seal { shard: SHARD, life: 0, moves: 0, book: Extent::of(&[]), prepared_percent: 0 }
+    Seal { shard: SHARD, life: 0, moves: 0, book: Extent::of(&[]) }
 }
 
 fn hold(bench: &Bench, author: u8, holder: u8) -> Message {

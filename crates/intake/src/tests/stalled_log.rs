@@ -141,9 +141,9 @@ fn a_late_sheet_and_a_book_of_phantoms_make_no_message_dear() {
     let cheater = OperatorId(0);
     let ids = (0..65_536u32).map(|number| bulkhead_primitives::Digest::of("phantom", &number)).collect();
     let page = Message::Page { book: BookName { author: cheater, life: 0 }, start: 0, ids, sheets: 65_536 };
-    let seal = Seal { shard: SHARD, life: 0, moves: 0, book: Extent::of(&[]), prepared_percent: 0 };
+    let seal = Seal { shard: SHARD, life: 0, moves: 0, book: Extent::of(&[]) };
     let mut forged = fixtures::sign(&bench.ledger, cheater, Hold { author: OperatorId(2), seal, life: 0 });
-    forged.statement.seal.prepared_percent = 1;
+    forged.statement.seal.book.hash = bulkhead_primitives::Digest::ZERO;
 
     let victim = &mut bench.nodes[2].intake;
     victim.receive(cheater, page, &bench.ledger, &mut bench.random);

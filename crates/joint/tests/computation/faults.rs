@@ -78,7 +78,6 @@ fn nothing_is_prepared_for_streams_that_have_no_auction() {
         }
         world.sleep(5 * SECOND).await;
         assert_eq!(cluster.operator(0).ready_ands(), shape().block_ands());
-        assert_eq!(cluster.operator(0).prepared_percent(&one_block, 1), 100);
     });
 }
 

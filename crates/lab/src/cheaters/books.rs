@@ -33,8 +33,7 @@ impl Book {
         let ids: Vec<_> = sheets.iter().map(|sheet| sheet.id(ledger.roster().genesis())).collect();
         let life = ledger.life(Scope::of(shard), insider.me);
         let moves = ledger.deployment(shard.window.deployment)?.moves().count(shard);
-        let seal =
-            insider.sign(Seal { shard, life, moves, book: Extent::of(&ids), prepared_percent: u8::MAX })?;
+        let seal = insider.sign(Seal { shard, life, moves, book: Extent::of(&ids) })?;
         Some(Self { seal, ids, sheets, holds: BTreeMap::new() })
     }
 

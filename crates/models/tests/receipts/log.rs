@@ -59,7 +59,7 @@ impl Log {
 
 /// With all the holds that it needs.
 fn empty_seal(ledger: &Ledger, signer: OperatorId, life: Life) -> Entry {
-    let seal = Seal { shard: SHARD, life, moves: 0, book: Extent::of(&[]), prepared_percent: 0 };
+    let seal = Seal { shard: SHARD, life, moves: 0, book: Extent::of(&[]) };
     let mut held = fixtures::held_seal(ledger, SHARD, signer);
     held.seal = fixtures::sign(ledger, signer, seal);
     for hold in &mut held.holds {

@@ -24,7 +24,7 @@ use bulkhead_protocol::{
     ledger::Stand,
     record::Carry,
     results::{AuctionResult, Cleared},
-    seal::{agreed_set_digest, is_prepared},
+    seal::agreed_set_digest,
 };
 use bulkhead_sharing::{Evidence, PadBook, Seeds};
 use bytes::Bytes;
@@ -242,12 +242,6 @@ async fn evaluate(
     let batch_bytes = post.program.batch_bytes;
     let lots = table.deal(auctions, places, streams.len(), batch_bytes, |bids| engine.bytes_a_bid(bids));
     check_memory(post, engine, &lots)?;
-    // Every vector signs `inputs`, which covers the seals and so this choice too.
-    let is_prepared = is_prepared(&agreed.seals);
-    let engine = if is_prepared { engine.clone() } else { engine.unprepared() };
-    if engine.has_wide_gates() {
-        tracing::info!(path = if is_prepared { "wide-prepared" } else { "wide-unprepared" }, %shard, "chose the circuits");
-    }
     let last = streams.len() - 1;
     let start = |(place, (stream, lots))| {
         let dormant = dormant.take_if(|_| place == last).unwrap_or_default();

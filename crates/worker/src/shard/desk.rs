@@ -39,8 +39,6 @@ pub enum Mail {
     Close,
     /// The clock has reached the window's close.
     Due,
-    /// How much of the pool is ready.
-    Prepared(u8),
     /// The window's record is stored, so its journal can go.
     Finish,
 }
@@ -207,7 +205,6 @@ impl Clerk {
                 }
             }
             Mail::Inherit(journals, grace) => self.intake.inherit(&journals, grace, ledger),
-            Mail::Prepared(percent) => self.intake.note_prepared(percent),
             Mail::Close => self.intake.close(ledger),
             Mail::Due => self.intake.close_by_clock(ledger),
             Mail::Finish => self.finished = true,

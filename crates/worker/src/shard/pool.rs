@@ -3,12 +3,10 @@
 //! Any amount is right: a stream that runs out makes more. The aim is that none does, and that little is wasted.
 //! So the pool follows the bids as they arrive, and starts from what the last round was expected to take.
 //!
-//! Our seal says how much of the expected need is ready, and the log's seals choose the circuits by that. Nothing
-//! else here can affect what is computed.
+//! Nothing here can affect what is computed.
 
 use super::{
     clearing::Clearing,
-    desk::Mail,
     table::SampleRequest,
     window::{LULL, Live},
 };
@@ -16,7 +14,6 @@ use bulkhead_engine::Engine;
 use bulkhead_host::Host;
 use bulkhead_joint::Computation;
 use bulkhead_primitives::Instant;
-use bulkhead_protocol::seal::PREPARED_FROM_PERCENT;
 use bulkhead_sharing::Usage;
 use parking_lot::Mutex;
 use std::time::Duration;
@@ -72,7 +69,6 @@ pub async fn fill(clearing: &Clearing, host: Host, computation: &Computation, ar
         made_at: Instant::default(),
         samples_taken: 0,
     };
-    let mut prepared_percent = 0;
 
     let ahead = async {
         if let Some(previous) = post.previous(live.window) {
@@ -90,11 +86,6 @@ pub async fn fill(clearing: &Clearing, host: Host, computation: &Computation, ar
                 wanted.cover(&forecast.usage.scaled(5, 4));
             }
             want(&wanted);
-            let percent = computation.prepared_percent(&forecast.for_all_bids(), busy_streams());
-            // If the desk has no room for this, it is told at the next review.
-            if percent != prepared_percent && live.mailbox.desk.send(Mail::Prepared(percent)).is_ok() {
-                prepared_percent = percent;
-            }
             // The allocator has kept what the last round used.
             let opened_bits = forecast.usage.opened_bits().saturating_sub(usual.opened_bits());
             reserve.grow(&worker.host, opened_bits.min(memory_bytes / 8)).await;
@@ -111,9 +102,8 @@ pub async fn fill(clearing: &Clearing, host: Host, computation: &Computation, ar
     }
 
     // The log now takes a while to agree, and the processors have nothing else to do.
-    if prepared_percent < PREPARED_FROM_PERCENT {
-        want(&Usage::default());
-        forecast.renew(&engine.unprepared()).await;
+    if forecast.bids == 0 {
+        forecast.renew(engine).await;
     }
     want(&forecast.for_all_bids());
 }

@@ -86,7 +86,7 @@ fn forged_seal(insider: &Insider, ledger: &Ledger, window: Window) -> Option<Ent
     let shard = ledger.deployment(window.deployment)?.after(window).shard(0);
     let life = |operator| ledger.life(Scope::of(shard), operator);
     let moves = ledger.deployment(window.deployment)?.moves().count(shard);
-    let seal = Seal { shard, life: life(insider.me), moves, book: Extent::of(&[]), prepared_percent: 0 };
+    let seal = Seal { shard, life: life(insider.me), moves, book: Extent::of(&[]) };
     let mut holds = Vec::new();
     for holder in insider.peers().into_iter().take(ledger.roster().committee().quorum() - 1) {
         holds.push(sign_as(insider, holder, Hold { author: insider.me, seal, life: life(holder) })?);

@@ -143,8 +143,7 @@ pub fn for_notes(insider: &Insider, seen: &Seen, aim: Aim) -> Option<Vec<Bytes>>
     let message = match kind {
         0 => {
             let moves = ledger.deployment(shard.window.deployment)?.moves().count(shard);
-            let seal =
-                Seal { shard, life: book_of(peer).life, moves, book: Extent::of(&[]), prepared_percent: 0 };
+            let seal = Seal { shard, life: book_of(peer).life, moves, book: Extent::of(&[]) };
             let mut hold = insider.sign(Hold { author: peer, seal, life: ours.life })?;
             hold.signature = forgery(insider);
             note(Intake::Held(hold))
