@@ -41,6 +41,7 @@ CASES = [
     Case("market", "examples/market.bh", {"carrier": 64, "shipper": 64}, 2000, dead=(5, 6)),
     Case("netting", "examples/business/netting.bh", {"member": 64}, 2000, others=("bank-0",)),
     Case("loops", "examples/business/dock_slots.bh", {"carrier": 64}, 2000),
+    # Few auctions keep these two quick. Most of their bids are amendments.
     Case("split", "examples/market.bh", {"carrier": 64, "shipper": 64}, 20, split=True),
     Case("one-auction", "examples/market.bh", {"carrier": 64, "shipper": 64}, 1, split=True),
 ]

@@ -254,6 +254,11 @@ impl Founding<'_> {
             }
             None => self.ceremony.awaited(),
         };
-        Status { operator: Some(self.seat.me), ceremony_awaits: Some(awaited), ..Status::default() }
+        Status {
+            operator: Some(self.seat.me),
+            ceremony_awaits: Some(awaited),
+            worker_memory_bytes: self.seat.config.policy.memory_bytes(),
+            ..Status::default()
+        }
     }
 }

@@ -14,8 +14,8 @@ use std::{
 };
 
 /// A sheet's entries in the index and the books stay in memory, for each of the seven operators that its party may
-/// have sent other sheets, and in both open rounds. This is four times that, so that they take a quarter at most.
-const MEMORY_A_SHEET_BYTES: u64 = 8 << 10;
+/// have sent other sheets, and in both open rounds. At about 250 bytes each, they then take three tenths of this.
+const MEMORY_A_SHEET_BYTES: u64 = 12 << 10;
 /// A bid itself goes to disk when memory is short. What stays is its part of the results, taken to be like its fields.
 const MEMORY_A_BID_BYTES: u64 = 16;
 const MEMORY_A_SEALED_BYTE: u64 = 8;

@@ -87,11 +87,20 @@ impl Spool {
         }
     }
 
+    /// Takes so much of the budget, if it is there.
+    pub fn reserve(&self, memory_bytes: u64) -> bool {
+        let bytes = memory_bytes + ALLOCATION_BYTES;
+        let has_room =
+            self.0.budget.free_bytes.fetch_update(Relaxed, Relaxed, |free| free.checked_sub(bytes)).is_ok();
+        if has_room {
+            self.0.taken_bytes.fetch_add(bytes, Relaxed);
+        }
+        has_room
+    }
+
     /// For a value that takes so much memory. `None` if the caller is to keep it, and otherwise where its encoding is.
     pub fn spill(&self, memory_bytes: u64, encode: impl FnOnce() -> Bytes) -> Option<Extent> {
-        let bytes = memory_bytes + ALLOCATION_BYTES;
-        if self.0.budget.free_bytes.fetch_update(Relaxed, Relaxed, |free| free.checked_sub(bytes)).is_ok() {
-            self.0.taken_bytes.fetch_add(bytes, Relaxed);
+        if self.reserve(memory_bytes) {
             return None;
         }
         // A full disk must lose nothing. The budget is the lesser promise.

@@ -8,7 +8,7 @@
 //! replaces the copy. Three of the seal's holders are honest, so the search ends.
 
 use crate::{
-    BookName, Commit, Intake, Message, RETRY_TICKS,
+    BookName, Commit, Intake, Message, RETRY_TICKS, Summary,
     messages::Record,
     quota::{Allowance, Usage},
     store::{Places, Store},
@@ -130,13 +130,13 @@ impl Copy {
     /// Moves past the sheets that have arrived. A book is never held beyond a repeat, or beyond the allowance.
     fn catch_up(&mut self, store: &Store, allowance: Allowance, ledger: &Ledger) {
         while let Some(place) = self.ids.get(self.places.len()).and_then(|id| store.place(id)) {
-            let fits =
-                !self.members.contains(place) && self.usage.has_room(store.at(place), allowance, ledger);
+            let fits = !self.members.contains(place)
+                && self.usage.has_room(store.at(place).summary(), allowance, ledger);
             if !self.logged && !fits {
                 return;
             }
             self.members.insert(place);
-            self.usage.add(store.at(place));
+            self.usage.add(store.at(place).summary());
             self.places.push(place);
             if self.places.len() == self.asked_until {
                 self.fetch_retry = Retry::default();
@@ -194,7 +194,7 @@ impl Copies {
             copy.ids.push(sheet.id());
             copy.places.push(place);
             copy.members.insert(place);
-            copy.usage.add(sheet);
+            copy.usage.add(sheet.summary());
         }
         copy.journaled = copy.places.len();
         Some(())
@@ -331,12 +331,15 @@ impl Intake {
     pub(crate) fn serve_sheets(&mut self, to: OperatorId, ids: &[SheetId]) {
         let (mut sheets, mut bytes) = (Vec::new(), 0);
         for place in ids.iter().take(FETCH_SHEETS).filter_map(|id| self.store.place(id)) {
-            let sheet: &Sheet = self.store.at(place);
-            if bytes >= FETCH_BYTES || !self.copies.may_serve(to, sheet.weight_bytes()) {
+            let weight_bytes = u64::from(self.store.at(place).summary().weight_bytes);
+            if bytes >= FETCH_BYTES || !self.copies.may_serve(to, weight_bytes) {
                 break;
             }
-            bytes += sheet.weight_bytes();
-            sheets.push(sheet.clone());
+            bytes += weight_bytes;
+            match self.store.at(place).read() {
+                Ok(sheet) => sheets.push(Sheet::clone(&sheet)),
+                Err(error) => tracing::error!(%error, "cannot read a sheet that a peer has asked for"),
+            }
         }
         if !sheets.is_empty() {
             self.send(to, Message::Sheets(sheets));
@@ -368,8 +371,8 @@ impl Intake {
             match verdict {
                 Err(_) => peer.has_forged = true,
                 Ok(sheet) if is_sealed => drop(self.keep(sheet)),
-                Ok(sheet) if peer.fetched.has_room(&sheet, allowance, ledger) => {
-                    peer.fetched.add(&sheet);
+                Ok(sheet) if peer.fetched.has_room(Summary::of(&sheet), allowance, ledger) => {
+                    peer.fetched.add(Summary::of(&sheet));
                     self.keep(sheet);
                 }
                 Ok(_) => {}

@@ -7,7 +7,7 @@
 //! until some peer's book lists it, and then it is as if we had fetched it. It never enters our own book by this
 //! way, and gets a receipt only if the log counts it. Whatever is not kept can still be fetched.
 
-use crate::{Intake, quota::Usage};
+use crate::{Intake, Summary, kept, quota::Usage};
 use bulkhead_primitives::work::{self, Work};
 use bulkhead_protocol::{
     ledger::Ledger,
@@ -37,8 +37,11 @@ impl Intake {
     }
 
     pub(crate) fn keep_late_sheet(&mut self, sheet: CheckedSheet, ledger: &Ledger) {
-        if self.wants_late_sheet(&sheet.id()) && self.objection(&sheet, &self.late.usage, ledger).is_none() {
-            self.late.usage.add(&sheet);
+        let summary = Summary::of(&sheet);
+        let is_wanted =
+            self.wants_late_sheet(&sheet.id()) && self.objection(summary, &self.late.usage, ledger).is_none();
+        if is_wanted && self.store.spool.reserve(kept::memory_bytes(&sheet)) {
+            self.late.usage.add(summary);
             self.late.sheets.insert(sheet.id(), sheet);
         }
     }

@@ -8,12 +8,9 @@
 //! If the window cannot go on without such a book, the limit grows until the book fits. So a flood may cost
 //! time and memory, and never a saved sheet.
 
-use crate::Intake;
+use crate::{Intake, Summary};
 use bulkhead_primitives::Party;
-use bulkhead_protocol::{
-    ledger::Ledger,
-    sheet::{CheckedSheet, Refusal},
-};
+use bulkhead_protocol::{ledger::Ledger, sheet::Refusal};
 use std::collections::HashMap;
 
 /// At first, a book may hold all that every operator could have given receipts for.
@@ -53,33 +50,27 @@ struct Sent {
 impl Usage {
     /// Whether the sheet's party has room for it, by the quota of the sheet's own round. What the other parties
     /// have sent plays no part.
-    pub fn check_room(
-        &self,
-        sheet: &CheckedSheet,
-        allowance: Allowance,
-        ledger: &Ledger,
-    ) -> Result<(), Refusal> {
-        let party = sheet.header.party;
-        let window = sheet.header.shard.window;
-        let admission = ledger.deployment(window.deployment).and_then(|it| it.admission(party));
-        let quota = admission.and_then(|it| it.quota(window.round)).ok_or(Refusal::NoMoreReceipts)?;
+    pub fn check_room(&self, sheet: Summary, allowance: Allowance, ledger: &Ledger) -> Result<(), Refusal> {
+        let Summary { party, deployment, round, .. } = sheet;
+        let admission = ledger.deployment(deployment).and_then(|it| it.admission(party));
+        let quota = admission.and_then(|it| it.quota(round)).ok_or(Refusal::NoMoreReceipts)?;
         let sent = self.0.get(&party).copied().unwrap_or_default();
         if sent.sheets >= quota.sheets.saturating_mul(allowance.0) {
             return Err(Refusal::OverSheetQuota(quota.sheets));
         }
-        if sent.bids + sheet.header.bids.len() as u64 > quota.bids.saturating_mul(allowance.0) {
+        if sent.bids + u64::from(sheet.bids) > quota.bids.saturating_mul(allowance.0) {
             return Err(Refusal::OverBidQuota(quota.bids));
         }
         Ok(())
     }
 
-    pub fn has_room(&self, sheet: &CheckedSheet, allowance: Allowance, ledger: &Ledger) -> bool {
+    pub fn has_room(&self, sheet: Summary, allowance: Allowance, ledger: &Ledger) -> bool {
         self.check_room(sheet, allowance, ledger).is_ok()
     }
 
-    pub fn add(&mut self, sheet: &CheckedSheet) {
-        let sent = self.0.entry(sheet.header.party).or_default();
-        sent.bids += sheet.header.bids.len() as u64;
+    pub fn add(&mut self, sheet: Summary) {
+        let sent = self.0.entry(sheet.party).or_default();
+        sent.bids += u64::from(sheet.bids);
         sent.sheets += 1;
     }
 }

@@ -4,7 +4,7 @@
 //! nothing until the log has fixed the set, and then give a receipt or a refusal that is final.
 
 use crate::{
-    Effect, Intake,
+    Effect, Intake, Summary,
     quota::{Allowance, Usage},
 };
 use bulkhead_primitives::Party;
@@ -46,7 +46,7 @@ impl Intake {
                         unchecked.push(sheet);
                     }
                 }
-                Some(place) => self.enter(self.store.at(place).clone(), ledger),
+                Some(place) => self.enter(sheet.id(), self.store.at(place).summary(), |_| place, ledger),
                 None => unchecked.push(sheet),
             }
         }
@@ -61,8 +61,10 @@ impl Intake {
 
     pub fn accept(&mut self, sheets: impl IntoIterator<Item = CheckedSheet>, ledger: &Ledger) {
         for sheet in sheets {
-            if self.is_receipting() {
-                self.enter(sheet, ledger);
+            if sheet.header.shard != self.seat.shard {
+                self.refuse(sheet.header.party, vec![sheet.id()], Refusal::Malformed);
+            } else if self.is_receipting() {
+                self.enter(sheet.id(), Summary::of(&sheet), |intake| intake.keep(sheet), ledger);
             } else {
                 self.put_off(sheet.header.party, sheet.id());
                 self.keep_late_sheet(sheet, ledger);
@@ -86,27 +88,26 @@ impl Intake {
         }
     }
 
-    fn enter(&mut self, sheet: CheckedSheet, ledger: &Ledger) {
-        let (party, id) = (sheet.header.party, sheet.id());
+    /// `keep` puts the sheet into the store, unless it is there, and gives its place.
+    fn enter(&mut self, id: SheetId, sheet: Summary, keep: impl FnOnce(&mut Self) -> u32, ledger: &Ledger) {
+        let party = sheet.party;
         if !self.store.place(&id).is_some_and(|place| self.book.members.contains(place)) {
-            if let Some(reason) = self.objection(&sheet, &self.book.usage, ledger) {
+            if let Some(reason) = self.objection(sheet, &self.book.usage, ledger) {
                 // Another operator may take the sheet all the same, and then its sender must hear of it.
                 self.waiting.add(party, id);
                 return self.refuse(party, vec![id], reason);
             }
-            let place = self.keep(sheet);
+            let place = keep(self);
             self.book.push(place, self.store.at(place));
         }
         self.next_commit.receipts.push((party, id));
     }
 
     /// Why we do not take the sheet. `usage` is what counts against its party's quota.
-    pub(crate) fn objection(&self, sheet: &CheckedSheet, usage: &Usage, ledger: &Ledger) -> Option<Refusal> {
+    pub(crate) fn objection(&self, sheet: Summary, usage: &Usage, ledger: &Ledger) -> Option<Refusal> {
         let deployment = ledger.deployment(self.seat.shard.window.deployment);
-        let admission = deployment.and_then(|deployment| deployment.admission(sheet.header.party));
-        if sheet.header.shard != self.seat.shard {
-            Some(Refusal::Malformed)
-        } else if admission.is_none_or(|admission| admission.until_round.is_some()) {
+        let admission = deployment.and_then(|deployment| deployment.admission(sheet.party));
+        if admission.is_none_or(|admission| admission.until_round.is_some()) {
             Some(Refusal::NoMoreReceipts)
         } else {
             usage.check_room(sheet, Allowance::RECEIPTS, ledger).err()

@@ -76,7 +76,7 @@ impl Intake {
         for earlier in lives {
             self.sealing.closed |= earlier.sealing.closed;
             for (place, sheet) in (0..).zip(earlier.store.sheets()) {
-                let ours = self.keep(sheet.clone());
+                let ours = self.keep(sheet.read().expect("`open` keeps every sheet in memory"));
                 if earlier.book.members.contains(place) && !self.book.members.contains(ours) {
                     self.book.push(ours, self.store.at(ours));
                 }
@@ -151,7 +151,8 @@ impl Intake {
             let sheet = self.store.at(place);
             // No quota may keep out a sheet that has five receipts.
             let may_be_saved = books_with[place as usize] >= books_if_saved;
-            let is_wanted = may_be_saved || self.book.usage.has_room(sheet, Allowance::RECEIPTS, ledger);
+            let is_wanted =
+                may_be_saved || self.book.usage.has_room(sheet.summary(), Allowance::RECEIPTS, ledger);
             if is_wanted && !self.book.members.contains(place) {
                 self.book.push(place, sheet);
             }
@@ -185,10 +186,10 @@ impl Intake {
             if books_with[place as usize] == 0 || self.book.members.contains(place) {
                 continue;
             }
-            if !usage.has_room(sheet, Allowance::RECEIPTS, ledger) {
+            if !usage.has_room(sheet.summary(), Allowance::RECEIPTS, ledger) {
                 return true;
             }
-            usage.add(sheet);
+            usage.add(sheet.summary());
         }
         false
     }

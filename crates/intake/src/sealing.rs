@@ -4,12 +4,11 @@
 //! begins, and that life then gives no receipts, or it is refused for ever, and the next life seals anew.
 //! A move of the close voids a seal in the same way, and then this life seals anew.
 
-use crate::{BookName, Effect, Intake, Message, copies::starts_with, store::Places};
+use crate::{BookName, Effect, Intake, KeptSheet, Message, copies::starts_with, store::Places};
 use bulkhead_primitives::{OperatorId, Shard, Signed};
 use bulkhead_protocol::{
     ledger::{Ledger, Stand},
     seal::{Extent, Hold, Seal},
-    sheet::CheckedSheet,
 };
 use std::collections::BTreeMap;
 
@@ -23,7 +22,7 @@ pub struct AgreedSet {
     /// For each seal, its sheets in order, as places in [`Intake::sheets`].
     pub books: Vec<Vec<u32>>,
     /// The union, each with its place. The order differs from one operator to the next.
-    pub sheets: Vec<(u32, CheckedSheet)>,
+    pub sheets: Vec<(u32, KeptSheet)>,
 }
 
 #[derive(Default)]

@@ -1,34 +1,43 @@
 //! The sheets that an operator holds, and the list of those that it answers for.
 
-use crate::quota::Usage;
+use crate::{KeptSheet, quota::Usage};
+use bulkhead_host::Spool;
 use bulkhead_primitives::work::{self, Work};
 use bulkhead_protocol::sheet::{CheckedSheet, SheetId};
-use std::collections::HashMap;
+use hashbrown::HashTable;
+use std::hash::{BuildHasher, RandomState};
 
-#[derive(Default)]
 pub(crate) struct Store {
-    sheets: Vec<CheckedSheet>,
-    places: HashMap<SheetId, u32>,
+    pub spool: Spool,
+    sheets: Vec<KeptSheet>,
+    /// By the hash of the sheet's id, which is not kept a second time.
+    places: HashTable<u32>,
+    hasher: RandomState,
 }
 
 impl Store {
-    pub fn sheets(&self) -> &[CheckedSheet] {
+    pub fn new(spool: Spool) -> Self {
+        Self { spool, sheets: Vec::new(), places: HashTable::new(), hasher: RandomState::new() }
+    }
+
+    pub fn sheets(&self) -> &[KeptSheet] {
         &self.sheets
     }
 
-    pub fn at(&self, place: u32) -> &CheckedSheet {
+    pub fn at(&self, place: u32) -> &KeptSheet {
         &self.sheets[place as usize]
     }
 
     pub fn place(&self, id: &SheetId) -> Option<u32> {
         work::charge(Work::Lookup, 1);
-        self.places.get(id).copied()
+        self.places.find(self.hasher.hash_one(id), |&place| self.at(place).id() == *id).copied()
     }
 
     pub fn insert(&mut self, sheet: CheckedSheet) -> u32 {
         let place = self.sheets.len() as u32;
-        self.places.insert(sheet.id(), place);
-        self.sheets.push(sheet);
+        self.sheets.push(KeptSheet::new(sheet, &self.spool));
+        let hash = |place: &u32| self.hasher.hash_one(self.sheets[*place as usize].id());
+        self.places.insert_unique(hash(&place), place, hash);
         place
     }
 }
@@ -67,10 +76,10 @@ impl Book {
         self.ids.len()
     }
 
-    pub fn push(&mut self, place: u32, sheet: &CheckedSheet) {
+    pub fn push(&mut self, place: u32, sheet: &KeptSheet) {
         self.ids.push(sheet.id());
         self.places.push(place);
         self.members.insert(place);
-        self.usage.add(sheet);
+        self.usage.add(sheet.summary());
     }
 }

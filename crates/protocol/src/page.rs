@@ -4,10 +4,7 @@
 //! than the bidder accepts. So a *page* holds either some small results, or a single result of any size, which
 //! then travels in several *pieces*. A bidder's own sheets and a round's listing come in pages too.
 
-use crate::{
-    form::Form,
-    sheet::{Sheet, SheetId},
-};
+use crate::{form::Form, sheet::SheetId};
 use bulkhead_primitives::{AuctionId, Committee, OperatorId, Party, Shard};
 use serde::{Deserialize, Serialize};
 
@@ -83,17 +80,18 @@ pub fn listing_page_length(form: &Form) -> usize {
 
 /// The page that follows the sheet `after`, and whether it is the last. Sheets go in the order of their names,
 /// which stays the same if the operator restarts or archives them between two pages.
-pub fn sheet_page(mut sheets: Vec<(SheetId, &Sheet)>, after: Option<SheetId>) -> (Vec<Sheet>, bool) {
-    sheets.retain(|(id, _)| Some(*id) > after);
-    sheets.sort_unstable_by_key(|(id, _)| *id);
+/// Each sheet comes with its name and its [weight](crate::sheet::Sheet::weight_bytes).
+pub fn sheet_page<T>(mut sheets: Vec<(SheetId, u64, T)>, after: Option<SheetId>) -> (Vec<T>, bool) {
+    sheets.retain(|(id, _, _)| Some(*id) > after);
+    sheets.sort_unstable_by_key(|(id, _, _)| *id);
     let mut page = Vec::new();
     let mut size_bytes = 0;
-    for (_, sheet) in sheets {
-        size_bytes += sheet.weight_bytes();
+    for (_, weight_bytes, sheet) in sheets {
+        size_bytes += weight_bytes;
         if size_bytes > PAGE_BYTES && !page.is_empty() {
             return (page, false);
         }
-        page.push(sheet.clone());
+        page.push(sheet);
     }
     (page, true)
 }

@@ -10,7 +10,7 @@ use crate::{
     seal::{Extent, Seal, agreed_set_digest},
     sheet::{Sheet, SheetId},
 };
-use bulkhead_primitives::{Digest, Shard, Signed, codec, verify_together};
+use bulkhead_primitives::{Digest, Party, Shard, Signature, Signed, codec, verify_together};
 use bytes::Bytes;
 use rand_core::CryptoRng;
 use serde::{Deserialize, Serialize};
@@ -77,6 +77,19 @@ impl Carry {
     }
 }
 
+/// All that the check of a record needs of one of its sheets.
+pub struct SignedId {
+    id: SheetId,
+    party: Party,
+    signature: Signature,
+}
+
+impl SignedId {
+    pub fn of(sheet: &Sheet, genesis: &Digest) -> Self {
+        Self { id: sheet.id(genesis), party: sheet.header.party, signature: sheet.signature }
+    }
+}
+
 /// One piece of an encoded [`Record`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Piece {
@@ -116,15 +129,27 @@ impl Record {
     /// Checks every byte against the certified head, and gives the names of the sheets in their order.
     /// Any ledger will do that has admitted the bidders, even one that has forgotten the window.
     pub fn verify(&self, ledger: &Ledger, random: &mut impl CryptoRng) -> Result<Vec<SheetId>, Flaw> {
+        let genesis = ledger.roster().genesis();
+        let sheets: Vec<_> = self.sheets.iter().map(|sheet| SignedId::of(sheet, genesis)).collect();
+        self.verify_with(&sheets, ledger, random)
+    }
+
+    /// The same for a record whose sheets were too many to keep, and of which only these are left.
+    pub fn verify_with(
+        &self,
+        sheets: &[SignedId],
+        ledger: &Ledger,
+        random: &mut impl CryptoRng,
+    ) -> Result<Vec<SheetId>, Flaw> {
         let (roster, cleared) = (ledger.roster(), &self.publication.cleared);
         let require = |holds: bool, flaw| if holds { Ok(()) } else { Err(flaw) };
         require(self.publication.verify(roster), Flaw::Uncertified)?;
         require(agreed_set_digest(&self.seals) == cleared.agreed_set, Flaw::Seals)?;
         require(results_tree(&self.results).root() == cleared.results, Flaw::Results)?;
         require(self.carry.digest() == cleared.carry, Flaw::Carry)?;
-        let ids: Vec<_> = self.sheets.iter().map(|sheet| sheet.id(roster.genesis())).collect();
+        let ids: Vec<_> = sheets.iter().map(|sheet| sheet.id).collect();
         require(self.is_union_of_books(&ids), Flaw::Sheets)?;
-        require(self.is_signed_by_bidders(&ids, ledger, random), Flaw::Unsigned)?;
+        require(self.is_signed_by_bidders(sheets, ledger, random), Flaw::Unsigned)?;
         Ok(ids)
     }
 
@@ -139,14 +164,18 @@ impl Record {
             && ids.iter().collect::<BTreeSet<_>>().len() == ids.len()
     }
 
-    fn is_signed_by_bidders(&self, ids: &[SheetId], ledger: &Ledger, random: &mut impl CryptoRng) -> bool {
+    fn is_signed_by_bidders(
+        &self,
+        sheets: &[SignedId],
+        ledger: &Ledger,
+        random: &mut impl CryptoRng,
+    ) -> bool {
         let deployment = ledger.deployment(self.shard().window.deployment);
-        let claim = |(sheet, id): (&Sheet, &SheetId)| {
-            Some((&deployment?.admission(sheet.header.party)?.key, *id, sheet.signature))
-        };
-        let claims: Option<Vec<_>> = self.sheets.iter().zip(ids).map(claim).collect();
-        claims.is_some_and(|claims| {
-            claims.chunks(1024).all(|some| !verify_together(some, random).contains(&false))
+        let claim =
+            |sheet: &SignedId| Some((&deployment?.admission(sheet.party)?.key, sheet.id, sheet.signature));
+        sheets.chunks(1024).all(|some| {
+            let claims: Option<Vec<_>> = some.iter().map(claim).collect();
+            claims.is_some_and(|claims| !verify_together(&claims, random).contains(&false))
         })
     }
 }

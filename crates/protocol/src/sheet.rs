@@ -246,6 +246,11 @@ impl CheckedSheet {
         Self(Arc::new(Facts { sheet, id, header_digest }))
     }
 
+    /// The same for one that this very process has put aside, with the digests that it had.
+    pub fn from_own_scratch(sheet: Sheet, id: SheetId, header_digest: Digest) -> Self {
+        Self(Arc::new(Facts { sheet, id, header_digest }))
+    }
+
     pub fn id(&self) -> SheetId {
         self.0.id
     }

@@ -10,8 +10,8 @@
 //! | bidders' links | 1/16, and as much again for their buffers | all bidders |
 //! | sheets that wait for their check | 1/32, and one request for each party | all bidders |
 //! | bids as shares | 1/16 | each open window |
-//! | prepared products, and pages touched ahead of the close | 1/8 each | the window that closes next |
-//! | batches | 1/4 | the window that is cleared |
+//! | prepared products, and pages touched ahead of the close | 1/16 each | the window that closes next |
+//! | batches | 1/4, or less if the index of sheets is large | the window that is cleared |
 //!
 //! The last three are parts of what one shard has. The rest is for the sheets' index and the results, which the
 //! deployment's capacity bounds (`bulkhead_deployment::sizing`).
@@ -20,6 +20,8 @@ use bulkhead_host::{LinkBudget, SpoolBudget};
 use std::sync::Arc;
 use tokio::sync::Semaphore;
 
+/// About what a worker takes before it has anything to do.
+const IDLE_BYTES: u64 = 32 << 20;
 /// Less would not hold one request and one page of results, and then nobody could be served.
 const LINK_BYTES_MIN: usize = 16 << 20;
 
@@ -33,7 +35,7 @@ impl Budgets {
     pub fn new(memory_bytes: u64) -> Self {
         let addressable_bytes = usize::try_from(memory_bytes).unwrap_or(usize::MAX);
         Self {
-            spools: SpoolBudget::new(memory_bytes / 8),
+            spools: SpoolBudget::new(memory_bytes.saturating_sub(IDLE_BYTES) / 8),
             bidder_links: LinkBudget::new(LINK_BYTES_MIN.max(addressable_bytes / 16)),
             unchecked_sheets: Arc::new(Semaphore::new(addressable_bytes / 32)),
         }

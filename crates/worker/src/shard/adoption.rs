@@ -6,14 +6,15 @@
 use super::{
     Post,
     archive::{Announcement, intake_journal},
+    record::EncodedRecord,
+    results::Audience,
 };
 use crate::{Error, wire::Note};
 use bulkhead_primitives::{OperatorId, Window};
 use bulkhead_protocol::{
-    record::{PIECE_BYTES, Piece, Record},
+    record::{PIECE_BYTES, Piece, SignedId},
     timing,
 };
-use bytes::Bytes;
 use parking_lot::Mutex;
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -55,7 +56,7 @@ struct Download<'a> {
 }
 
 /// Fetches and announces a window's record, however long that takes.
-pub async fn adopt(post: &Arc<Post>, window: Window) -> Record {
+pub async fn adopt(post: &Arc<Post>, window: Window) -> EncodedRecord {
     let mut download = Download::new(post, window, 1);
     loop {
         if let Some(record) = download.lap().await {
@@ -74,7 +75,7 @@ pub async fn fill_gaps(post: Arc<Post>) -> Result<(), Error> {
             if post.mailbox(window).is_none()
                 && let Some(record) = Download::new(&post, window, laps).lap().await
             {
-                let (unfinished, _) = host.open_journal(&intake_journal(record.shard())).await?;
+                let (unfinished, _) = host.open_journal(&intake_journal(record.shard)).await?;
                 post.archive.store(record).await?;
                 unfinished.destroy().await?;
                 is_stuck = false;
@@ -95,11 +96,11 @@ impl<'a> Download<'a> {
     }
 
     /// Tries each peer that offers the record, once.
-    async fn lap(&mut self) -> Option<Record> {
+    async fn lap(&mut self) -> Option<EncodedRecord> {
         while let Some((peer, first)) = self.choose().await {
             let time = PIECE_TIME.saturating_mul(first.of.saturating_mul(self.laps));
-            if let Some(pieces) = self.post.worker.host.timeout(time, self.fetch(peer, first)).await
-                && let Some(record) = self.check(pieces).await
+            if let Some(encoded) = self.post.worker.host.timeout(time, self.fetch(peer, first)).await
+                && let Some(record) = self.check(encoded).await
             {
                 return Some(record);
             }
@@ -133,34 +134,49 @@ impl<'a> Download<'a> {
         shortest.filter(|(_, piece)| is_confirmed || piece.of <= UNCONFIRMED_PIECES_MAX)
     }
 
-    async fn fetch(&mut self, peer: OperatorId, first: Piece) -> BTreeMap<u32, Bytes> {
+    async fn fetch(&mut self, peer: OperatorId, first: Piece) -> EncodedRecord {
         let (post, window, count) = (self.post, self.window, first.of);
-        let mut pieces = BTreeMap::from([(0, first.bytes)]);
-        while pieces.len() < count as usize {
-            let mut wanted: Vec<u32> =
-                (0..count).filter(|number| !pieces.contains_key(number)).take(PIECES_AT_ONCE).collect();
+        let mut record = EncodedRecord::new(post.shard(window), post.worker.spool());
+        record.push(first.bytes);
+        // Those that have overtaken an earlier one.
+        let mut pieces = BTreeMap::new();
+        while record.pieces.len() < count as usize {
+            let next = (record.pieces.len() as u32..count).take(PIECES_AT_ONCE);
+            let mut wanted: Vec<u32> = next.filter(|number| !pieces.contains_key(number)).collect();
             wanted.iter().for_each(|&number| post.tell(peer, &Note::WantPiece(window, number)));
             let receive = async {
                 while !wanted.is_empty()
                     && let Some((from, piece)) = self.pieces.recv().await
                 {
-                    if from == peer && piece.number < count {
+                    if from == peer && wanted.contains(&piece.number) {
                         wanted.retain(|&number| number != piece.number);
                         pieces.insert(piece.number, piece.bytes);
                     }
                 }
             };
             post.worker.host.timeout(2 * timing::HEDGE, receive).await;
+            while let Some(piece) = pieces.remove(&(record.pieces.len() as u32)) {
+                record.push(piece);
+            }
         }
-        pieces
+        record
     }
 
-    async fn check(&self, pieces: BTreeMap<u32, Bytes>) -> Option<Record> {
+    async fn check(&self, encoded: EncodedRecord) -> Option<EncodedRecord> {
         let (post, shard) = (self.post.clone(), self.post.shard(self.window));
         let check = move || {
-            let record = Record::decode(&pieces.into_values().collect::<Vec<_>>().concat()).ok()?;
-            record.verify(&post.worker.view().ledger, &mut post.worker.host.rng()).ok()?;
-            (record.shard() == shard).then(|| (Announcement::of(&record, &post), record))
+            let view = post.worker.view();
+            let mut sheets = Vec::new();
+            let mut bidders = Audience::default();
+            let record =
+                encoded.read(|sheet| sheets.push(SignedId::of(&sheet, post.worker.roster.genesis()))).ok()?;
+            record.verify_with(&sheets, &view.ledger, &mut post.worker.host.rng()).ok()?;
+            if record.shard() != shard {
+                return None;
+            }
+            // Only now, since the audience's size follows the numbers of the auctions that the sheets name.
+            encoded.read(|sheet| bidders.add_bidder(&sheet, post.program.shards)).ok()?;
+            Some((Announcement::of(record, bidders, &post), encoded))
         };
         let (announcement, record) = self.post.worker.host.compute(check).await?;
         tracing::info!(path = "record-adopted", %shard, "took a shard's record from a peer");

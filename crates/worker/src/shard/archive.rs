@@ -10,6 +10,7 @@
 use super::{
     Post,
     librarian::{self, Counter, Query, Queues},
+    record::EncodedRecord,
     results::{Audience, Edition, Results},
 };
 use crate::{Error, gateway::Account, latest::Latest};
@@ -18,7 +19,7 @@ use bulkhead_primitives::{DeploymentId, Party, Shard, Window, codec};
 use bulkhead_protocol::{
     bidder::{Interest, Reply},
     page::PieceName,
-    record::{PIECE_BYTES, Record},
+    record::Record,
     results::{Attestation, Publication},
 };
 use std::{
@@ -60,13 +61,9 @@ pub struct Announcement {
 }
 
 impl Announcement {
-    pub fn of(record: &Record, post: &Post) -> Self {
-        let results = Arc::new(Results::new(record.results.clone(), record.carry.clone()));
-        let bidders = Audience::of_bidders(record.sheets.iter(), post.program.shards);
-        Self {
-            edition: Arc::new(Edition::new(post, results, bidders)),
-            publication: record.publication.clone(),
-        }
+    pub fn of(record: Record, bidders: Audience, post: &Post) -> Self {
+        let results = Arc::new(Results::new(record.results, record.carry));
+        Self { edition: Arc::new(Edition::new(post, results, bidders)), publication: record.publication }
     }
 
     pub fn attested(&self) -> Attested {
@@ -290,16 +287,12 @@ impl Archive {
     }
 
     /// The window's intake journal must exist until this returns.
-    pub async fn store(&self, record: Record) -> Result<(), Error> {
-        let (shard, name) = (record.shard(), record_journal(record.shard()));
+    pub async fn store(&self, record: EncodedRecord) -> Result<(), Error> {
+        let shard = record.shard;
+        let name = record_journal(shard);
         self.host.destroy_journal(&name).await?;
-        let (mut journal, _) = self.host.open_journal(&name).await?;
-        let writing = self.host.spawn_heavy(async move {
-            let bytes = codec::encode(&record);
-            bytes.chunks(PIECE_BYTES).for_each(|piece| journal.append(bytes.slice_ref(piece)));
-            journal.sync().await
-        });
-        writing.await?;
+        let (journal, _) = self.host.open_journal(&name).await?;
+        record.write_to(&self.host, journal).await?;
         tracing::debug!(%shard, "stored");
         self.shelves.update(|shelves| {
             shelves.missing.remove(&shard.window);

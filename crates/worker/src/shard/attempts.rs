@@ -88,7 +88,7 @@ impl Attempts {
             journal.sync().await?;
         }
         let failures = self.failures_of(&attempt);
-        let mut effort = Effort { memory_bytes: attempt.memory_bytes, prepares: true };
+        let mut effort = Effort { memory_bytes: live.post.share_of(attempt.memory_bytes), prepares: true };
         if attempt.is_agreed && failures > 0 {
             tracing::warn!(path = "clearing-frugally", window = %live.window, "clearing one batch at a time");
             effort = Effort { memory_bytes: 0, prepares: false };

@@ -36,6 +36,8 @@ pub enum CannotCompute {
     Engine(#[from] bulkhead_engine::Error),
     #[error(transparent)]
     Lasting(#[from] lasting::Error),
+    #[error(transparent)]
+    Disk(#[from] DiskError),
     #[error("one auction may need {needed_mib} MiB; raise `memory_mib`")]
     LacksMemory { needed_mib: u64 },
     #[error(
@@ -57,7 +59,9 @@ impl CannotCompute {
             Self::Panicked(_) => "clearing-panicked",
             Self::LacksMemory { .. } => "lacks-memory",
             Self::KeepsStopping { .. } => "clearing-paused",
-            Self::Engine(_) | Self::Lasting(_) | Self::ListingForgotten | Self::MasksUsed => "cannot-clear",
+            Self::Engine(_) | Self::Disk(_) | Self::Lasting(_) | Self::ListingForgotten | Self::MasksUsed => {
+                "cannot-clear"
+            }
         }
     }
 }

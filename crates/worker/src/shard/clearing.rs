@@ -15,8 +15,8 @@ use super::{
 };
 use crate::{view::View, wire::JointHeader, worker::Worker};
 use bulkhead_engine::{Auction, Dormant, Engine};
-use bulkhead_host::{Host, Mesh, Task};
-use bulkhead_intake::AgreedSet;
+use bulkhead_host::{DiskError, Host, Mesh, SpoolBudget, Task};
+use bulkhead_intake::{AgreedSet, KeptSheet};
 use bulkhead_joint::{Computation, Sink, Stream};
 use bulkhead_primitives::{Digest, OperatorId, Outcome, Party, Window, codec};
 use bulkhead_protocol::{
@@ -34,6 +34,8 @@ use tokio::sync::mpsc;
 
 /// From this long before the close, the table is kept in order all the time.
 const FINAL_STRETCH: Duration = Duration::from_millis(500);
+/// With less, the table would go to disk in runs of a few bids each.
+const TABLE_BYTES_MIN: u64 = 4 << 20;
 /// Even a batch of few bids can take this much, in gates that save exchanges, or that a loop leaves waiting.
 const BATCH_BYTES_MIN: u64 = 80 << 20;
 
@@ -41,7 +43,7 @@ pub struct Computed {
     pub agreed: Arc<AgreedSet>,
     pub results: Arc<Results>,
     pub cleared: Cleared,
-    pub bidders: Task<Audience>,
+    pub bidders: Task<Result<Audience, DiskError>>,
     pub bids: u64,
     pub cost: Cost,
 }
@@ -90,8 +92,10 @@ impl Clearing {
         *live.mailbox.computation.lock() = Some(computation.clone());
 
         let bids = Arc::new(Mutex::new(Vec::new()));
-        let room_bytes = self.effort.memory_bytes / 16;
-        let table = Table::new(&post.program.form.inputs, post.program.shards, pads.clone(), room_bytes);
+        let room_bytes = TABLE_BYTES_MIN.max(self.effort.memory_bytes / 16);
+        let overflow = self.host.spool(&SpoolBudget::new(0));
+        let table =
+            Table::new(&post.program.form.inputs, post.program.shards, pads.clone(), room_bytes, overflow);
         let (samples, sample_requests) = mpsc::channel(1);
         let filling = self.host.spawn_heavy(fill_table(self.clone(), table, sample_requests, bids.clone()));
         let support = async {
@@ -103,7 +107,7 @@ impl Clearing {
             pending().await
         };
         let main = async {
-            let (table, agreed) = filling.await;
+            let (table, agreed) = filling.await?;
             evaluate(&self, &computation, table, agreed, pads).await
         };
         tokio::select! {
@@ -181,7 +185,7 @@ async fn fill_table(
     mut table: Table,
     mut sample_requests: mpsc::Receiver<SampleRequest>,
     bids: Arc<Mutex<Vec<usize>>>,
-) -> (Table, Arc<AgreedSet>) {
+) -> Result<(Table, Arc<AgreedSet>), DiskError> {
     let worker = &live.post.worker;
     let handover = &live.mailbox.handover;
     let mut closed = false;
@@ -203,11 +207,11 @@ async fn fill_table(
                 let (sheets, agreed) = handover.read(|all| (all.sheets[taken..].to_vec(), all.agreed.clone()));
                 taken += sheets.len();
                 for sheet in sheets {
-                    table.add(sheet);
+                    table.add(sheet)?;
                 }
                 *bids.lock() = table.bids().to_vec();
                 if let Some(agreed) = agreed {
-                    return (table, agreed);
+                    return Ok((table, agreed));
                 }
             }
             Some(SampleRequest { offset, answer }) = sample_requests.recv() => {
@@ -240,7 +244,7 @@ async fn evaluate(
 
     let places = agreed.sheets.iter().map(|(place, _)| *place);
     let batch_bytes = post.program.batch_bytes;
-    let lots = table.deal(auctions, places, streams.len(), batch_bytes, |bids| engine.bytes_a_bid(bids));
+    let lots = table.deal(auctions, places, streams.len(), batch_bytes, |bids| engine.bytes_a_bid(bids))?;
     check_memory(post, engine, &lots)?;
     let last = streams.len() - 1;
     let start = |(place, (stream, lots))| {
@@ -248,12 +252,19 @@ async fn evaluate(
         host.spawn_heavy(run_stream(engine.clone(), live.window, stream, lots, dormant, envelopes.clone()))
     };
     // Streams start in order everywhere. So operators that run fewer at once still meet in the first that is left.
-    let at_once = (effort.memory_bytes / 4 / batch_bytes.max(BATCH_BYTES_MIN)).max(1) as usize;
+    let at_once =
+        (room_for_batches(post, effort.memory_bytes) / batch_bytes.max(BATCH_BYTES_MIN)).max(1) as usize;
     let mut unstarted = streams.into_iter().zip(lots).enumerate().map(start);
     let mut tasks: VecDeque<_> = unstarted.by_ref().take(at_once).collect();
-    let (set, shards) = (agreed.clone(), post.program.shards);
-    let bidders =
-        host.compute(move || Audience::of_bidders(set.sheets.iter().map(|(_, sheet)| &**sheet), shards));
+    let set = agreed.clone();
+    let shards = post.program.shards;
+    let bidders = host.compute(move || {
+        let mut bidders = Audience::default();
+        for (_, sheet) in &set.sheets {
+            bidders.add_bidder(&*sheet.read()?, shards);
+        }
+        Ok(bidders)
+    });
     let mut whole = Part::default();
     while let Some(task) = tasks.pop_front() {
         whole.append(task.await?);
@@ -266,6 +277,13 @@ async fn evaluate(
     let cleared = Cleared { shard, agreed_set, results: results.root(), carry: results.carry.digest() };
     tracing::debug!(%shard, bids, and_gates = cost.and_gates, exchanges = cost.exchanges, "computed");
     Ok(Computed { agreed, results, cleared, bidders, bids, cost })
+}
+
+/// A quarter of the shard's memory, less what the open windows' sheets take beyond an eighth for their index.
+fn room_for_batches(post: &Post, memory_bytes: u64) -> u64 {
+    let sheets: usize = post.mailboxes().iter().map(|it| it.handover.read(|all| all.sheets.len())).sum();
+    let excess_bytes = (sheets as u64 * KeptSheet::INDEX_BYTES).saturating_sub(memory_bytes / 8);
+    (memory_bytes / 4).saturating_sub(excess_bytes)
 }
 
 /// Fails if one auction alone may need more than the worker has. Trying it would put the other shards at risk.
@@ -328,10 +346,10 @@ async fn run_stream(
     lots: Vec<Lot>,
     dormant: Vec<Dormant>,
     envelopes: Arc<Envelopes>,
-) -> Result<Part, bulkhead_engine::Error> {
+) -> Result<Part, CannotCompute> {
     let mut part = Part::default();
     for lot in lots {
-        let batch = lot.into_batch(window);
+        let batch = lot.into_batch(window)?;
         tracing::trace!(%window, auctions = batch.auctions.len(), "formed a batch");
         let outcomes = engine.clear(&batch, &mut stream).await?;
         part.bids += batch.inputs.iter().map(|bids| bids.senders.len() as u64).sum::<u64>();

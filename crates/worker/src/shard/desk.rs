@@ -10,15 +10,15 @@ use crate::{
     gateway::{Account, Room},
     view::View,
     wire::Note,
+    worker::Worker,
 };
-use bulkhead_host::{DiskError, FairQueue, Journal, Rng};
-use bulkhead_intake::{AgreedSet, Commit, Effect, Intake, Message, Seat, Start};
-use bulkhead_primitives::{OperatorId, Party};
+use bulkhead_host::{DiskError, FairQueue, Journal, Rng, Spool, Spooled};
+use bulkhead_intake::{AgreedSet, Commit, Effect, Intake, KeptSheet, Message, Seat, Start};
+use bulkhead_primitives::{OperatorId, Party, Shard};
 use bulkhead_protocol::{
     bidder::Reply,
     feed::Report,
     ledger::Entry,
-    page,
     sheet::{CheckedSheet, InspectedSheet, Refusal, SheetId},
 };
 use bytes::Bytes;
@@ -65,8 +65,22 @@ impl Mail {
 #[derive(Default)]
 pub struct Handover {
     /// All that we hold, in order, whether or not they will count.
-    pub sheets: Vec<CheckedSheet>,
+    pub sheets: Vec<KeptSheet>,
     pub agreed: Option<Arc<AgreedSet>>,
+}
+
+/// What a window's journal held when it was opened.
+pub struct Records {
+    records: Vec<Spooled>,
+    _spool: Spool,
+}
+
+pub async fn open_journal(worker: &Worker, shard: Shard) -> Result<(Journal, Records), DiskError> {
+    let spool = worker.spool();
+    let mut records = Vec::new();
+    let name = super::archive::intake_journal(shard);
+    let journal = worker.host.replay_journal(&name, |record| records.push(spool.keep(record))).await?;
+    Ok((journal, Records { records, _spool: spool }))
 }
 
 enum Pen {
@@ -91,7 +105,7 @@ pub async fn run(
     live: Live,
     seat: Seat,
     start: Start,
-    (journal, records): (Journal, Vec<Bytes>),
+    (journal, records): (Journal, Records),
     mail: mpsc::UnboundedReceiver<Mail>,
 ) -> Result<(), Error> {
     let worker = live.post.worker.clone();
@@ -152,10 +166,16 @@ pub async fn run(
 }
 
 impl Clerk {
-    async fn open(live: Live, seat: Seat, start: Start, records: Vec<Bytes>) -> Result<Self, DiskError> {
+    async fn open(live: Live, seat: Seat, start: Start, records: Records) -> Result<Self, DiskError> {
         let (host, view) = (live.post.worker.host.clone(), live.post.worker.view());
         let (journal, known) = (super::archive::intake_journal(seat.shard), view.clone());
-        let intake = host.compute(move || Intake::open(seat, start, &records, &known.ledger)).await;
+        let spool = live.post.worker.spool();
+        let open = move || {
+            let Records { records, _spool } = records;
+            let records = records.into_iter().map(|record| record.read().ok());
+            Intake::open_with(spool, seat, start, records, &known.ledger)
+        };
+        let intake = host.compute(open).await;
         let mut intake = intake.map_err(|error| DiskError { journal, reason: error.to_string() })?;
         intake.set_time(host.now(), host.wall_clock(), &view.ledger);
         Ok(Self {
@@ -189,11 +209,12 @@ impl Clerk {
             }
             Mail::MySheets(account, after, _room) if !self.intake.is_recovering() => {
                 account.charge(8 * self.intake.sheets().len());
-                let own = self.intake.sheets().iter().filter(|sheet| sheet.header.party == account.party);
+                let own = self.intake.sheets().iter().filter(|sheet| sheet.party() == account.party);
                 let shard = self.live.post.shard(self.live.window);
-                let own = own.map(|sheet| (sheet.id(), &**sheet)).collect();
-                let (sheets, is_last) = page::sheet_page(own, after);
-                account.tell(&Reply::MySheets { shard, after, sheets, is_last });
+                match super::record::page_of(own, after) {
+                    Ok((sheets, is_last)) => account.tell(&Reply::MySheets { shard, after, sheets, is_last }),
+                    Err(error) => tracing::error!(%error, "cannot read a sheet that its party has asked for"),
+                }
             }
             Mail::MySheets(..) => {}
             Mail::Peer(from, message, _room) => {

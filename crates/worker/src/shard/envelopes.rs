@@ -30,8 +30,7 @@ impl Envelopes {
             view = post.worker.view_after(&view).await;
         }
         let seeds = post.worker.view.find(|view| view.seeds_of(window)).await;
-        let mut bidders: BTreeSet<Party> =
-            agreed.sheets.iter().map(|(_, sheet)| sheet.header.party).collect();
+        let mut bidders: BTreeSet<Party> = agreed.sheets.iter().map(|(_, sheet)| sheet.party()).collect();
         // All stages of a round have one epoch. Their records are certified, so every operator finds the same parties.
         for stage in 0..window.stage {
             let earlier = post.archive.announcement(Window { stage, ..window }).await;

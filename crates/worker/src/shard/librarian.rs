@@ -7,21 +7,24 @@
 use super::{
     Post,
     archive::{Announcement, record_journal},
+    record::{self, EncodedRecord, Unreadable},
+    results::Audience,
 };
 use crate::{
     Error,
     gateway::{Account, Allowance, Room},
     wire::Note,
 };
-use bulkhead_primitives::{OperatorId, Shard, Window, codec};
+use bulkhead_host::{DiskError, Spooled};
+use bulkhead_intake::KeptSheet;
+use bulkhead_primitives::{OperatorId, Window};
 use bulkhead_protocol::{
     bidder::{Interest, Reply},
-    page::{self, PieceName},
+    page::PieceName,
     receipt::{Basis, Receipt},
-    record::{PIECE_BYTES, Piece, Record},
-    sheet::{Refusal, Sheet, SheetId},
+    record::{PIECE_BYTES, Piece},
+    sheet::{CheckedSheet, Refusal, SheetId},
 };
-use bytes::Bytes;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::sync::{mpsc, oneshot};
 
@@ -80,9 +83,8 @@ impl Queues {
 
 /// A record that has been read back.
 struct Volume {
-    shard: Shard,
-    pieces: Vec<Bytes>,
-    sheets: BTreeMap<SheetId, Sheet>,
+    record: EncodedRecord,
+    sheets: BTreeMap<SheetId, KeptSheet>,
     announcement: Arc<Announcement>,
 }
 
@@ -91,15 +93,25 @@ impl Volume {
     async fn read(post: &Arc<Post>, window: Window) -> Result<Option<Arc<Self>>, Error> {
         let (host, shard, archive, post) =
             (&post.worker.host, post.shard(window), &post.archive, post.clone());
-        let (_, pieces) = host.open_journal(&record_journal(shard)).await?;
+        let spool = post.worker.spool();
+        let mut record = EncodedRecord::new(shard, spool.clone());
+        host.replay_journal(&record_journal(shard), |piece| record.push(piece)).await?;
         let decode = move || {
-            let record: Record = codec::decode(&pieces.concat()).ok()?;
-            let announcement = Arc::new(Announcement::of(&record, &post));
-            let genesis = post.worker.roster.genesis();
-            let sheets = record.sheets.into_iter().map(|sheet| (sheet.id(genesis), sheet)).collect();
-            Some(Arc::new(Self { shard, pieces, sheets, announcement }))
+            let mut sheets = BTreeMap::new();
+            let mut bidders = Audience::default();
+            let rest = record.read(|sheet| {
+                bidders.add_bidder(&sheet, post.program.shards);
+                let sheet = CheckedSheet::from_own_disk(sheet, post.worker.roster.genesis());
+                sheets.insert(sheet.id(), KeptSheet::new(sheet, &spool));
+            })?;
+            let announcement = Arc::new(Announcement::of(rest, bidders, &post));
+            Ok(Arc::new(Self { record, sheets, announcement }))
         };
-        let volume = host.compute(decode).await;
+        let volume = match host.compute(decode).await {
+            Ok(volume) => Some(volume),
+            Err(Unreadable::Malformed) => None,
+            Err(Unreadable::Disk(error)) => return Err(error.into()),
+        };
         if volume.is_none() {
             tracing::warn!(path = "record-damaged", %shard, "a stored record cannot be read");
             archive.lose(window);
@@ -107,12 +119,13 @@ impl Volume {
         Ok(volume)
     }
 
-    fn piece(&self, number: u32) -> Option<Piece> {
-        let bytes = self.pieces.get(number as usize)?.clone();
-        Some(Piece { shard: self.shard, number, of: self.pieces.len() as u32, bytes })
+    fn piece(&self, number: u32) -> Result<Option<Piece>, DiskError> {
+        let EncodedRecord { shard, pieces, .. } = &self.record;
+        let Some(piece) = pieces.get(number as usize) else { return Ok(None) };
+        Ok(Some(Piece { shard: *shard, number, of: pieces.len() as u32, bytes: piece.read()? }))
     }
 
-    fn answer(&self, post: &Post, query: Query) {
+    fn answer(&self, post: &Post, query: Query) -> Result<(), DiskError> {
         match query {
             Query::Watch(account, also) => self.announcement.attested().tell(&account, &also),
             Query::Page(account, name) => self.announcement.attested().send_piece(&account, name),
@@ -124,25 +137,29 @@ impl Volume {
                 }
                 let (worker, counted) = (&post.worker, counted.into_iter().map(|id| ((), id)).collect());
                 let signer = (&worker.roster, worker.me, &worker.key);
-                for ((), receipt) in Receipt::issue(counted, self.shard, Basis::AgreedSet, signer) {
+                for ((), receipt) in Receipt::issue(counted, self.record.shard, Basis::AgreedSet, signer) {
                     account.tell(&Reply::Receipt(Box::new(receipt)));
                 }
             }
             Query::MySheets(account, after) => {
                 account.charge(8 * self.sheets.len());
-                let own = self.sheets.iter().filter(|(_, sheet)| sheet.header.party == account.party);
-                let (sheets, is_last) =
-                    page::sheet_page(own.map(|(id, sheet)| (*id, sheet)).collect(), after);
-                account.tell(&Reply::MySheets { shard: self.shard, after, sheets, is_last });
+                let own = self.sheets.values().filter(|sheet| sheet.party() == account.party);
+                let (sheets, is_last) = record::page_of(own, after)?;
+                account.tell(&Reply::MySheets { shard: self.record.shard, after, sheets, is_last });
             }
             Query::Piece(account, number) => {
-                self.piece(number).into_iter().for_each(|piece| account.tell(&Reply::Record(piece)))
+                if let Some(piece) = self.piece(number)? {
+                    account.tell(&Reply::Record(piece));
+                }
             }
             Query::PeerPiece(peer, number) => {
-                self.piece(number).into_iter().for_each(|piece| post.tell(peer, &Note::Piece(piece)))
+                if let Some(piece) = self.piece(number)? {
+                    post.tell(peer, &Note::Piece(piece));
+                }
             }
             Query::Announcement(answer) => drop(answer.send(self.announcement.clone())),
         }
+        Ok(())
     }
 }
 
@@ -169,14 +186,18 @@ pub async fn answer(post: Arc<Post>, mut queries: Queues) -> Result<(), Error> {
             continue;
         }
         let mut cost_bytes = if matches!(query, Query::PeerPiece(..)) { PIECE_BYTES / 4 } else { 0 };
-        cached.take_if(|volume| volume.shard.window != window);
+        cached.take_if(|volume| volume.record.shard.window != window);
         if cached.is_none() {
             cached = Volume::read(&post, window).await?;
-            cost_bytes += cached.iter().flat_map(|volume| &volume.pieces).map(Bytes::len).sum::<usize>();
+            cost_bytes += cached
+                .iter()
+                .flat_map(|volume| &volume.record.pieces)
+                .map(Spooled::size_bytes)
+                .sum::<usize>();
         }
         payer.inspect(|payer| payer.charge(cost_bytes, host.now()));
         if let Some(volume) = &cached {
-            volume.answer(&post, query);
+            volume.answer(&post, query)?;
         }
     }
 }

@@ -22,8 +22,8 @@ use tokio::sync::{mpsc, oneshot};
 const REVIEW: Duration = Duration::from_millis(100);
 /// A rehearsal on real bids takes an eighth of the engine's work for a round, so they are kept this far apart.
 const REHEARSAL_GAP: Duration = Duration::from_secs(1);
-/// Until the window is certified, a product takes two bits: its correction, and our part of it for laggards.
-const PRODUCTS_A_BYTE: u64 = 4;
+/// A product takes a bit for its correction. Our part of it, which is kept for laggards, is the spool's concern.
+const PRODUCTS_A_BYTE: u64 = 8;
 
 /// How the pool learns of the bids that have come so far.
 pub struct Arrivals<'a> {
@@ -45,14 +45,14 @@ struct Forecast<'a> {
     samples_taken: usize,
 }
 
-/// Prepared products and the reserve take a quarter of `memory_bytes` at most.
+/// Prepared products and the reserve take an eighth of `memory_bytes` at most.
 ///
 /// The engine runs on `host`. If that contains its panics, the window can go on without a pool.
 pub async fn fill(clearing: &Clearing, host: Host, computation: &Computation, arrivals: Arrivals<'_>) {
     let Clearing { live, engine, .. } = clearing;
     let memory_bytes = clearing.effort.memory_bytes;
     let (post, worker) = (&live.post, &live.post.worker);
-    let most_products = memory_bytes / 8 * PRODUCTS_A_BYTE;
+    let most_products = memory_bytes / 16 * PRODUCTS_A_BYTE;
     // With fewer auctions than streams, the later streams get none.
     let busy_streams =
         || u8::try_from(post.listing(&worker.view(), live.window.round).len()).unwrap_or(u8::MAX);
@@ -88,7 +88,7 @@ pub async fn fill(clearing: &Clearing, host: Host, computation: &Computation, ar
             want(&wanted);
             // The allocator has kept what the last round used.
             let opened_bits = forecast.usage.opened_bits().saturating_sub(usual.opened_bits());
-            reserve.grow(&worker.host, opened_bits.min(memory_bytes / 8)).await;
+            reserve.grow(&worker.host, opened_bits.min(memory_bytes / 16)).await;
             worker.host.sleep(REVIEW).await;
         }
     };
@@ -160,7 +160,7 @@ impl Forecast<'_> {
         let engine = engine.clone();
         let window = self.live.window;
         let rehearse = move || {
-            let usage = engine.usage_of(sample.lot.into_batch(window))?;
+            let usage = engine.usage_of(sample.lot.into_batch(window).ok()?)?;
             Some(usage.scaled(sample.all_bids, sample.bids))
         };
         self.host.compute(rehearse).await

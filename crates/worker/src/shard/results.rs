@@ -2,15 +2,14 @@
 
 use super::Post;
 use crate::gateway::Account;
-use bulkhead_intake::AgreedSet;
 use bulkhead_primitives::{AuctionId, Committee, Digest, OperatorId, Outcome, Party, codec, merkle};
 use bulkhead_protocol::{
     bidder::{Interest, Reply},
     form::Form,
     page::{self, Delivery, PieceName},
-    record::{Carry, Record},
+    record::Carry,
     result_view::ViewCache,
-    results::{Attestation, AuctionResult, Excerpt, Publication},
+    results::{Attestation, AuctionResult, Excerpt},
     sheet::Sheet,
 };
 use bytes::Bytes;
@@ -106,6 +105,7 @@ pub struct Results {
 }
 
 /// For each party, the auctions in which it has a bid, is a parameter or gets an output.
+#[derive(Default)]
 pub struct Audience(BTreeMap<Party, Places>);
 
 /// Some of a shard's auctions, one bit for each.
@@ -130,18 +130,12 @@ impl Places {
 }
 
 impl Audience {
-    /// The part that is known before the results.
-    pub fn of_bidders<'a>(sheets: impl Iterator<Item = &'a Sheet>, shards: u16) -> Self {
-        let mut audience = BTreeMap::<Party, Places>::new();
-        for sheet in sheets {
-            let places = audience.entry(sheet.header.party).or_default();
-            sheet
-                .header
-                .bids
-                .iter()
-                .for_each(|bid| places.insert((bid.auction / u32::from(shards)) as usize));
+    /// For the part that is known before the results.
+    pub fn add_bidder(&mut self, sheet: &Sheet, shards: u16) {
+        let places = self.0.entry(sheet.header.party).or_default();
+        for bid in &sheet.header.bids {
+            places.insert((bid.auction / u32::from(shards)) as usize);
         }
-        Self(audience)
     }
 
     fn with(mut self, results: &Results, form: &Form) -> Self {
@@ -212,21 +206,6 @@ impl Results {
             attestation: attestation.clone(),
             results: places.iter().map(view).collect(),
             proof: self.tree.prove(places.iter().copied()),
-        }
-    }
-
-    pub fn record(&self, publication: Publication, agreed: &AgreedSet) -> Record {
-        let mut renumbered =
-            vec![0; agreed.sheets.iter().map(|(place, _)| *place as usize + 1).max().unwrap_or(0)];
-        (0..).zip(&agreed.sheets).for_each(|(number, (place, _))| renumbered[*place as usize] = number);
-        let book = |places: &Vec<u32>| places.iter().map(|&place| renumbered[place as usize]).collect();
-        Record {
-            publication,
-            seals: agreed.seals.clone(),
-            books: agreed.books.iter().map(book).collect(),
-            sheets: agreed.sheets.iter().map(|(_, sheet)| Sheet::clone(sheet)).collect(),
-            results: self.auctions.clone(),
-            carry: self.carry.clone(),
         }
     }
 }

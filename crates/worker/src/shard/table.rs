@@ -3,13 +3,17 @@
 //! Turning a ciphertext into shares sends nothing and so releases nothing, and need not wait for the log. What is
 //! left for the agreed set is to skip the few sheets that are not in it, and to copy out the bids that stand.
 //!
-//! Shares take several times the room of the ciphertext. So once the table is full, further sheets are *deferred*:
-//! each batch turns its own part of them into shares when its turn comes, and lets go of them afterwards.
+//! Shares take several times the room of the ciphertext. So whenever the table is full, it goes to a scratch file, and
+//! each batch reads its own auctions back when its turn comes (`lines`).
 //!
 //! How auctions fall into streams and batches picks the mask of every gate. It follows from the agreed set and the
 //! constants here alone, and never from the order in which this operator happened to get its sheets.
 
+mod lines;
+
 use bulkhead_engine::{Auction, Batch, Bids};
+use bulkhead_host::{DiskError, Spool};
+use bulkhead_intake::KeptSheet;
 use bulkhead_primitives::Window;
 use bulkhead_protocol::{
     form::InputForm,
@@ -17,7 +21,8 @@ use bulkhead_protocol::{
     standing::{Line, resolve},
 };
 use bulkhead_sharing::{PadBook, Rows};
-use std::{ops::Range, sync::Arc};
+use lines::{Lines, Source};
+use std::sync::Arc;
 use tokio::sync::oneshot;
 
 /// What an auction weighs before it has any bid, in lines.
@@ -31,10 +36,11 @@ pub struct Table {
     sharer: Sharer,
     /// By the auction's place in the shard.
     auctions: Vec<Lines>,
-    sheets: Vec<CheckedSheet>,
-    /// The sheets before this place are in `auctions`, and the rest are deferred.
-    first_deferred: usize,
+    sheets: Vec<KeptSheet>,
+    /// Of the lines that are in memory.
+    used_bytes: u64,
     room_bytes: u64,
+    overflow: Spool,
     /// For each input, withdrawals aside.
     bids: Vec<usize>,
     shares: Rows,
@@ -48,30 +54,11 @@ struct Sharer {
     pads: Arc<PadBook>,
 }
 
-#[derive(Clone, Default)]
-struct Lines {
-    lines: Vec<Line<Source>>,
-    /// For each bid, its clear bytes and then its three planes.
-    rows: Vec<u8>,
-    sorted: usize,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Source {
-    /// The sheet's place among all that we hold.
-    sheet: u32,
-    row: usize,
-}
-
 /// The auctions of one batch, before their bids are resolved.
 pub struct Lot {
     sharer: Sharer,
     /// For each sheet that we hold, whether it is in the agreed set; `None` if all are.
     counts: Option<Arc<[bool]>>,
-    /// The shard's deferred sheets that count, with their places.
-    deferred: Arc<[(u32, CheckedSheet)]>,
-    /// The place in the shard of the first auction.
-    first: usize,
     auctions: Vec<Auction>,
     lines: Vec<Lines>,
     /// Of any one auction.
@@ -97,8 +84,8 @@ impl Sharer {
         (bid.auction / self.shards) as usize
     }
 
-    /// Adds the sheet's bids for a run of auctions that starts at place `first`. `shares` is scratch space.
-    fn add(&self, place: u32, sheet: &CheckedSheet, first: usize, auctions: &mut [Lines], shares: &mut Rows) {
+    /// `shares` is scratch space.
+    fn add(&self, place: u32, sheet: &CheckedSheet, auctions: &mut [Lines], shares: &mut Rows) {
         let party = sheet.header.party;
         shares.clear();
         self.pads.of(party).share_sheet(sheet.header_digest(), &sheet.sealed, shares);
@@ -107,39 +94,36 @@ impl Sharer {
             let form = &self.inputs[usize::from(bid.input)];
             let (clear_bytes, sealed_bytes) =
                 if bid.withdrawn { (0, 0) } else { (form.clear_bytes, form.sealed_bytes) };
-            if let Some(index) = self.place_of(bid).checked_sub(first)
-                && let Some(Lines { lines, rows, .. }) = auctions.get_mut(index)
-            {
-                let Bid { input, slot, version, withdrawn, .. } = *bid;
-                let content = Source { sheet: place, row: rows.len() };
-                lines.push(Line { party, input, slot, version, withdrawn, content });
-                rows.extend_from_slice(&sheet.header.clear[clear..][..clear_bytes]);
-                for plane in &shares.planes {
-                    rows.extend_from_slice(&plane[sealed..][..sealed_bytes]);
-                }
+            let Lines { lines, rows, .. } = &mut auctions[self.place_of(bid)];
+            let Bid { input, slot, version, withdrawn, .. } = *bid;
+            let content = Source { sheet: place, row: rows.len() };
+            lines.push(Line { party, input, slot, version, withdrawn, content });
+            rows.extend_from_slice(&sheet.header.clear[clear..][..clear_bytes]);
+            for plane in &shares.planes {
+                rows.extend_from_slice(&plane[sealed..][..sealed_bytes]);
             }
             clear += clear_bytes;
             sealed += sealed_bytes;
         }
     }
-
-    /// Whether the sheet has a bid for an auction at one of these places.
-    fn touches(&self, sheet: &CheckedSheet, places: Range<usize>) -> bool {
-        let bids = &sheet.header.bids;
-        let next = bids.partition_point(|bid| self.place_of(bid) < places.start);
-        bids.get(next).is_some_and(|bid| self.place_of(bid) < places.end)
-    }
 }
 
 impl Table {
-    /// Sheets are deferred once their lines would take more than `room_bytes`.
-    pub fn new(inputs: &[InputForm], shards: u16, pads: Arc<PadBook>, room_bytes: u64) -> Self {
+    /// Lines go to `overflow` whenever they take more than `room_bytes`.
+    pub fn new(
+        inputs: &[InputForm],
+        shards: u16,
+        pads: Arc<PadBook>,
+        room_bytes: u64,
+        overflow: Spool,
+    ) -> Self {
         Self {
             sharer: Sharer { inputs: inputs.into(), shards: shards.into(), pads },
             auctions: Vec::new(),
             sheets: Vec::new(),
-            first_deferred: 0,
+            used_bytes: 0,
             room_bytes,
+            overflow,
             bids: vec![0; inputs.len()],
             shares: Rows::default(),
         }
@@ -150,21 +134,26 @@ impl Table {
         &self.bids
     }
 
-    pub fn add(&mut self, sheet: CheckedSheet) {
+    pub fn add(&mut self, kept: KeptSheet) -> Result<(), DiskError> {
+        let sheet = kept.read()?;
         let header = &sheet.header;
         for bid in header.bids.iter().filter(|bid| !bid.withdrawn) {
             self.bids[usize::from(bid.input)] += 1;
         }
         let bytes =
             header.bids.len() * size_of::<Line<Source>>() + header.clear.len() + 3 * sheet.sealed.len();
-        if self.first_deferred == self.sheets.len() && bytes as u64 <= self.room_bytes {
-            self.room_bytes -= bytes as u64;
-            let auctions = header.bids.last().map_or(0, |bid| self.sharer.place_of(bid) + 1);
-            self.auctions.resize_with(auctions.max(self.auctions.len()), Lines::default);
-            self.sharer.add(self.sheets.len() as u32, &sheet, 0, &mut self.auctions, &mut self.shares);
-            self.first_deferred += 1;
+        let auctions = header.bids.last().map_or(0, |bid| self.sharer.place_of(bid) + 1);
+        self.auctions.resize_with(auctions.max(self.auctions.len()), Lines::default);
+        self.sharer.add(self.sheets.len() as u32, &sheet, &mut self.auctions, &mut self.shares);
+        self.sheets.push(kept);
+        self.used_bytes += bytes as u64;
+        if self.used_bytes > self.room_bytes {
+            for lines in &mut self.auctions {
+                lines.spill(&self.sharer.inputs, &self.overflow);
+            }
+            self.used_bytes = 0;
         }
-        self.sheets.push(sheet);
+        Ok(())
     }
 
     /// Whether the table has grown by a third since it was in order. Tidying only then costs a few passes in all.
@@ -196,8 +185,6 @@ impl Table {
         let mut lot = Lot {
             sharer: self.sharer.clone(),
             counts: None,
-            deferred: Arc::default(),
-            first: 0,
             auctions: Vec::new(),
             lines: Vec::new(),
             most_lines: 0,
@@ -210,7 +197,7 @@ impl Table {
             if weight < room {
                 room -= weight;
                 lot.auctions.push(auction);
-                lot.lines.push(lines.clone());
+                lot.lines.push(lines.in_memory());
             }
         }
         let bids = lot.lines.iter().map(|lines| lines.lines.len() as u64).sum();
@@ -228,23 +215,16 @@ impl Table {
         streams: usize,
         batch_bytes: u64,
         bytes_a_bid: impl Fn(u64) -> u64,
-    ) -> Vec<Vec<Lot>> {
+    ) -> Result<Vec<Vec<Lot>>, DiskError> {
         self.auctions.resize_with(auctions.len(), Lines::default);
         let mut counts = vec![false; self.sheets.len()];
         agreed.for_each(|place| counts[place as usize] = true);
 
-        // Only the lines that count may weigh, deferred or not: the rest differs from one operator to the next.
-        let mut lines: Vec<_> = self.auctions.iter().map(|it| it.lines.len()).collect();
-        let mut deferred = Vec::new();
+        // Only the lines that count may weigh: the rest differs from one operator to the next.
+        let mut lines: Vec<_> = self.auctions.iter().map(Lines::count).collect();
         for (place, sheet) in self.sheets.iter().enumerate() {
-            let is_deferred = place >= self.first_deferred;
-            if is_deferred && counts[place] {
-                for bid in &sheet.header.bids {
-                    lines[self.sharer.place_of(bid)] += 1;
-                }
-                deferred.push((place as u32, sheet.clone()));
-            } else if !is_deferred && !counts[place] {
-                for bid in &sheet.header.bids {
+            if !counts[place] {
+                for bid in &sheet.read()?.header.bids {
                     lines[self.sharer.place_of(bid)] -= 1;
                 }
             }
@@ -256,7 +236,6 @@ impl Table {
         let weights: Vec<_> = lines.iter().map(|&lines| weight(lines, batch_weight, &bytes_a_bid)).collect();
 
         let counts = counts.contains(&false).then(|| Arc::<[bool]>::from(counts));
-        let deferred = Arc::<[_]>::from(deferred);
         let mut auctions = auctions.into_iter();
         let mut tables = self.auctions.into_iter();
         let mut next = 0;
@@ -266,17 +245,15 @@ impl Table {
             Lot {
                 sharer: self.sharer.clone(),
                 counts: counts.clone(),
-                deferred: deferred.clone(),
-                first,
                 auctions: auctions.by_ref().take(size).collect(),
                 lines: tables.by_ref().take(size).collect(),
                 most_lines: lines[first..next].iter().max().map_or(0, |&most| most as u64),
             }
         };
-        plan(&weights, streams, batch_weight)
+        Ok(plan(&weights, streams, batch_weight)
             .into_iter()
             .map(|sizes| sizes.into_iter().map(&mut lot).collect())
-            .collect()
+            .collect())
     }
 }
 
@@ -315,53 +292,33 @@ fn plan(weights: &[usize], streams: usize, batch_weight: usize) -> Vec<Vec<usize
         .collect()
 }
 
-impl Lines {
-    fn is_sorted(&self) -> bool {
-        self.sorted == self.lines.len()
-    }
-
-    fn sort(&mut self) {
-        if self.sorted == 0 {
-            self.lines.sort_unstable();
-        } else if !self.is_sorted() {
-            // This sort is the one that makes use of a sorted start.
-            self.lines.sort();
-        }
-        self.sorted = self.lines.len();
-    }
-}
-
 impl Lot {
-    pub fn into_batch(mut self, window: Window) -> Batch {
-        let mut shares = Rows::default();
-        for (place, sheet) in self.deferred.iter() {
-            if self.sharer.touches(sheet, self.first..self.first + self.lines.len()) {
-                self.sharer.add(*place, sheet, self.first, &mut self.lines, &mut shares);
-            }
-        }
+    pub fn into_batch(self, window: Window) -> Result<Batch, DiskError> {
         let inputs = &self.sharer.inputs;
+        let counts = |sheet: u32| self.counts.as_ref().is_none_or(|counts| counts[sheet as usize]);
         let mut batch = Batch { window, auctions: Vec::new(), inputs: vec![Bids::default(); inputs.len()] };
-        for (mut auction, mut lines) in self.auctions.into_iter().zip(self.lines) {
-            lines.sort();
-            if let Some(counts) = &self.counts {
-                lines.lines.retain(|line| counts[line.content.sheet as usize]);
+        for (mut auction, lines) in self.auctions.into_iter().zip(self.lines) {
+            for bids in &mut batch.inputs {
+                bids.counts.push(0);
             }
-            batch.inputs.iter_mut().for_each(|bids| bids.counts.push(0));
-            auction.equivocators = resolve(&lines.lines, |line| {
-                let (form, bids) =
-                    (&inputs[usize::from(line.input)], &mut batch.inputs[usize::from(line.input)]);
-                bids.counts[batch.auctions.len()] += 1;
-                bids.senders.push(line.party);
-                bids.slots.push(line.slot);
-                let (clear, planes) = lines.rows[line.content.row..].split_at(form.clear_bytes);
-                bids.clear.extend_from_slice(clear);
-                for (number, plane) in bids.sealed.iter_mut().enumerate() {
-                    plane.extend_from_slice(&planes[number * form.sealed_bytes..][..form.sealed_bytes]);
-                }
-            });
+            lines.in_parts(inputs, counts, |part| {
+                let equivocators = resolve(&part.lines, |line| {
+                    let form = &inputs[usize::from(line.input)];
+                    let bids = &mut batch.inputs[usize::from(line.input)];
+                    bids.counts[batch.auctions.len()] += 1;
+                    bids.senders.push(line.party);
+                    bids.slots.push(line.slot);
+                    let (clear, planes) = part.rows[line.content.row..].split_at(form.clear_bytes);
+                    bids.clear.extend_from_slice(clear);
+                    for (number, plane) in bids.sealed.iter_mut().enumerate() {
+                        plane.extend_from_slice(&planes[number * form.sealed_bytes..][..form.sealed_bytes]);
+                    }
+                });
+                auction.equivocators.extend(equivocators);
+            })?;
             batch.auctions.push(auction);
         }
-        batch
+        Ok(batch)
     }
 }
 
@@ -403,7 +360,12 @@ mod tests {
             header.bids[0].auction = auction;
             CheckedSheet::from_own_disk(sheet(&ledger, header), ledger.roster().genesis())
         };
-        let agreed = [offer(0, 1, 1), offer(0, 0, 1), offer(0, 1, 2), offer(1, 2, 1), offer(3, 0, 1)];
+        let mut agreed = vec![offer(0, 1, 1), offer(0, 0, 1), offer(0, 1, 2), offer(1, 2, 1), offer(3, 0, 1)];
+        // Amendments enough for several parts, and an equivocation that lies among the oldest of them.
+        agreed.extend((3..40).map(|version| offer(0, version as u32 % 3, version)));
+        let mut twin = header(window.shard(0), party(2), 5);
+        twin.salt = [1; 16];
+        agreed.push(CheckedSheet::from_own_disk(sheet(&ledger, twin), ledger.roster().genesis()));
         let batches = |held: Vec<CheckedSheet>, room_bytes| {
             let seeds = Seeds::dealt(Digest::ZERO, Committee::Seven, 0, 1).remove(0);
             let mut table = Table::new(
@@ -411,22 +373,33 @@ mod tests {
                 1,
                 Arc::new(PadBook::new(seeds.into(), 0)),
                 room_bytes,
+                Spool::in_memory(),
             );
-            held.iter().for_each(|sheet| table.add(sheet.clone()));
+            for sheet in &held {
+                table.add(KeptSheet::new(sheet.clone(), &Spool::in_memory())).unwrap();
+            }
             let counted = (0..).zip(&held).filter(|(_, sheet)| agreed.iter().any(|it| it.id() == sheet.id()));
             let auctions = (0..AUCTIONS).map(|number| Auction { number, ..Auction::default() }).collect();
             let lots = table
                 .deal(auctions, counted.map(|(place, _)| place), 2, 1 << 28, |_| 0)
+                .unwrap()
                 .into_iter()
                 .flatten();
-            let offers = lots.map(|lot| lot.into_batch(window).inputs.remove(0));
-            offers.map(|bids| (bids.counts, bids.senders, bids.sealed)).collect::<Vec<_>>()
+            let mut batches = Vec::new();
+            for lot in lots {
+                let mut batch = lot.into_batch(window).unwrap();
+                let bids = batch.inputs.remove(0);
+                let equivocators: Vec<_> = batch.auctions.into_iter().map(|it| it.equivocators).collect();
+                batches.push((bids.counts, bids.senders, bids.sealed, equivocators));
+            }
+            batches
         };
         let plain = batches(agreed.to_vec(), u64::MAX);
         assert_eq!((&plain[0].0, &plain[0].1), (&vec![2], &vec![party(0), party(1)]));
+        assert_eq!(plain[0].3, [[party(2)]]);
         let strays = (3..20).map(|version| offer(3, 0, version));
         let held: Vec<_> = strays.chain(agreed.iter().rev().cloned()).collect();
-        // With room for every sheet, for all but the last few, for some of the strays, and for none.
+        // With room for every sheet, for many, for a few, and for none.
         for room_bytes in [u64::MAX, 1000, 200, 0] {
             assert_eq!(batches(held.clone(), room_bytes), plain);
         }

@@ -10,15 +10,16 @@
 
 use super::{
     Post, adoption,
-    archive::{Announcement, intake_journal},
+    archive::Announcement,
     attempts::Attempts,
     circuits::{self, CannotCompute},
     clearing::Computed,
     desk::{self, Handover, Mail},
+    record::EncodedRecord,
     results::Edition,
 };
 use crate::{Error, latest::Latest, view::View, wire::Note};
-use bulkhead_host::Task;
+use bulkhead_host::{DiskError, Task};
 use bulkhead_intake::{Seat, Start};
 use bulkhead_joint::Computation;
 use bulkhead_primitives::{Certificate, Signed, Window, codec};
@@ -26,7 +27,6 @@ use bulkhead_protocol::{
     feed::Report,
     incarnation::Life,
     ledger::{BACKLOG_ROUNDS, Stand},
-    record::Record,
     results::{Attestation, Cleared, Publication},
     timing,
 };
@@ -109,7 +109,7 @@ impl Live {
         mail: mpsc::UnboundedReceiver<Mail>,
     ) -> Result<(), Error> {
         let (post, worker, shard) = (&self.post, &self.post.worker, self.post.shard(self.window));
-        let journal = worker.host.open_journal(&intake_journal(shard)).await?;
+        let journal = desk::open_journal(worker, shard).await?;
         let seat = Seat { shard, me: worker.me, key: worker.key.clone(), life };
         let desk = worker.spawn_vital(desk::run(self.clone(), seat, start, journal, mail));
         let _closing = worker.host.spawn(self.clone().close_in_time());
@@ -119,7 +119,7 @@ impl Live {
         let record = tokio::select! {
             biased;
             Err(error) = circuits::follow(&self, &mut attempts, results) => return Err(error.into()),
-            record = self.publish(computed) => record,
+            record = self.publish(computed) => record?,
             record = self.adopt() => record,
         };
         post.archive.store(record).await?;
@@ -176,14 +176,14 @@ impl Live {
     }
 
     /// Never returns if our results are not the published ones.
-    async fn publish(&self, computed: oneshot::Receiver<Computed>) -> Record {
+    async fn publish(&self, computed: oneshot::Receiver<Computed>) -> Result<EncodedRecord, DiskError> {
         let (post, host) = (&self.post, &self.post.worker.host);
         let Ok(computed) = computed.await else { return pending().await };
         self.count(&computed);
         let Computed { agreed, results, cleared, bidders, .. } = computed;
         let _reporting = host.spawn(self.clone().report_computed(cleared.clone()));
         let _certifying = host.spawn(self.clone().certify(cleared.clone()));
-        let edition = Arc::new(Edition::new(post, results.clone(), bidders.await));
+        let edition = Arc::new(Edition::new(post, results.clone(), bidders.await?));
 
         let announce_early = async {
             let is_ours = |attestation: &Attestation| attestation.cleared == cleared;
@@ -205,7 +205,8 @@ impl Live {
         post.archive.announce(Arc::new(Announcement { edition, publication: publication.clone() }));
         self.mailbox.progress.update(|progress| progress.announced = true);
         host.sleep(LULL).await;
-        host.compute(move || results.record(publication, &agreed)).await
+        let spool = post.worker.spool();
+        host.compute(move || EncodedRecord::of(&publication, &agreed, &results, spool)).await
     }
 
     fn count(&self, computed: &Computed) {
@@ -272,7 +273,7 @@ impl Live {
     }
 
     /// Never returns once our own results are announced.
-    async fn adopt(&self) -> Record {
+    async fn adopt(&self) -> EncodedRecord {
         let (post, worker) = (&self.post, &self.post.worker);
         let is_open = |view: &Arc<View>| view.deployment(post.deployment).stand(self.window) == Stand::Open;
         // The control node tells us unasked, unless the window was published while we were away.

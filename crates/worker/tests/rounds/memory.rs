@@ -90,3 +90,25 @@ fn a_worker_that_dies_at_every_attempt_pauses_until_it_has_more_memory() {
     });
     assert!(findings.count("clearing-frugally") > 0 && findings.saved > 0.9);
 }
+
+/// Every sheet, record, product and vector goes through a scratch file: when it is taken, when a journal is replayed,
+/// when a peer recovers or lags, and when a record is adopted.
+#[test]
+fn workers_that_keep_everything_on_disk_recover_and_get_the_same_results() {
+    let policy = bulkhead_protocol::operator::Policy { memory_mib: 1, ..Default::default() };
+    let findings = Trial { rounds: 4, policy, ..Trial::default() }.run(43, async |site| {
+        site.kill(6);
+        site.at(0, -1500).await;
+        site.worker(1, 0).crash();
+        site.start_worker(1, 0);
+        site.at(1, 20).await;
+        site.worker(2, 0).crash();
+        site.start_worker(2, 0);
+        site.at(3, -2000).await;
+        site.start_control(6);
+        site.start_worker(6, 0);
+        site.serving(6).await;
+    });
+    assert!(findings.count("scratch-opened") > 0 && findings.count("record-adopted") > 0);
+    assert!(findings.saved > 0.9);
+}

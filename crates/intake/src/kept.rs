@@ -1,0 +1,92 @@
+//! A sheet that an operator holds, in memory or in a scratch file.
+//!
+//! No limit may refuse a sheet that is in a peer's book, since it may be saved. And a party that sends each operator
+//! other sheets fills seven books. So what an operator holds is bounded only by its disk, and once its spool's budget
+//! is used up, memory has no more of a sheet than its entry in the index.
+
+use bulkhead_host::{DiskError, Extent, Spool};
+use bulkhead_primitives::{DeploymentId, Digest, Party, codec};
+use bulkhead_protocol::sheet::{CheckedSheet, Sheet, SheetId};
+use std::sync::Arc;
+
+/// Cheap to clone.
+#[derive(Clone)]
+pub struct KeptSheet(Arc<Entry>);
+
+struct Entry {
+    id: SheetId,
+    summary: Summary,
+    location: Location,
+}
+
+enum Location {
+    Memory(CheckedSheet),
+    Disk(Extent),
+}
+
+/// What is known of a sheet without reading it.
+#[derive(Clone, Copy)]
+pub struct Summary {
+    pub party: Party,
+    pub deployment: DeploymentId,
+    pub round: u64,
+    pub bids: u32,
+    pub weight_bytes: u32,
+}
+
+impl Summary {
+    pub fn of(sheet: &Sheet) -> Self {
+        Self {
+            party: sheet.header.party,
+            round: sheet.header.shard.window.round,
+            deployment: sheet.header.shard.window.deployment,
+            bids: sheet.header.bids.len() as u32,
+            weight_bytes: sheet.weight_bytes() as u32,
+        }
+    }
+}
+
+/// A sheet's weight leaves out its digests, and the allocations of its parts.
+pub(crate) fn memory_bytes(sheet: &Sheet) -> u64 {
+    sheet.weight_bytes() + 256
+}
+
+impl KeptSheet {
+    /// About what a sheet takes even when it is on disk: this, and its place in a book and in the lists of sheets.
+    pub const INDEX_BYTES: u64 = 250;
+
+    pub fn new(sheet: CheckedSheet, spool: &Spool) -> Self {
+        let id = sheet.id();
+        let summary = Summary::of(&sheet);
+        let location =
+            match spool.spill(memory_bytes(&sheet), || codec::encode(&(sheet.header_digest(), &*sheet))) {
+                Some(extent) => Location::Disk(extent),
+                None => Location::Memory(sheet),
+            };
+        Self(Arc::new(Entry { id, summary, location }))
+    }
+
+    pub fn id(&self) -> SheetId {
+        self.0.id
+    }
+
+    pub fn summary(&self) -> Summary {
+        self.0.summary
+    }
+
+    pub fn party(&self) -> Party {
+        self.0.summary.party
+    }
+
+    /// It may block for as long as the disk takes.
+    pub fn read(&self) -> Result<CheckedSheet, DiskError> {
+        match &self.0.location {
+            Location::Memory(sheet) => Ok(sheet.clone()),
+            Location::Disk(extent) => {
+                let (header_digest, sheet): (Digest, Sheet) =
+                    codec::decode(&extent.read()?).map_err(DiskError::of_scratch)?;
+                Ok(CheckedSheet::from_own_scratch(sheet, self.0.id, header_digest))
+            }
+        }
+    }
+}

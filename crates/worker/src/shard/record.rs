@@ -1,0 +1,200 @@
+//! A [`Record`] that is written and read piece by piece, since its sheets may not fit in memory together.
+
+use super::results::Results;
+use bulkhead_host::{DiskError, Host, Journal, Spool, Spooled};
+use bulkhead_intake::{AgreedSet, KeptSheet};
+use bulkhead_primitives::{Shard, codec};
+use bulkhead_protocol::{
+    bidder::REPLY_LIST_BYTES_MAX,
+    page,
+    record::{PIECE_BYTES, Record},
+    results::Publication,
+    sheet::{MAX_SHEET_BYTES, Sheet, SheetId},
+};
+use bytes::Bytes;
+use serde::{Serialize, de::DeserializeOwned};
+
+/// A journal holds what is appended in memory until it is synced.
+const PIECES_A_SYNC: usize = 16;
+
+/// The bytes of an encoded [`Record`].
+pub struct EncodedRecord {
+    pub shard: Shard,
+    pub pieces: Vec<Spooled>,
+    spool: Spool,
+}
+
+#[derive(Debug)]
+pub enum Unreadable {
+    Malformed,
+    Disk(DiskError),
+}
+
+impl EncodedRecord {
+    pub fn new(shard: Shard, spool: Spool) -> Self {
+        Self { shard, pieces: Vec::new(), spool }
+    }
+
+    pub fn push(&mut self, piece: Bytes) {
+        self.pieces.push(self.spool.keep(piece));
+    }
+
+    /// This is heavy work.
+    pub fn of(
+        publication: &Publication,
+        agreed: &AgreedSet,
+        results: &Results,
+        spool: Spool,
+    ) -> Result<Self, DiskError> {
+        let places = agreed.sheets.iter().map(|(place, _)| *place as usize);
+        let mut numbers = vec![0u32; places.clone().max().map_or(0, |last| last + 1)];
+        for (number, place) in (0..).zip(places) {
+            numbers[place] = number;
+        }
+        let renumber = |book: &Vec<u32>| book.iter().map(|&place| numbers[place as usize]).collect();
+        let books: Vec<Vec<u32>> = agreed.books.iter().map(renumber).collect();
+
+        // A struct is encoded as its fields in order, and a list as its length and then its items.
+        let mut writer = Writer { record: Self::new(agreed.shard, spool), buffer: Vec::new() };
+        writer.write(&(publication, &agreed.seals, books, agreed.sheets.len()));
+        for (_, sheet) in &agreed.sheets {
+            writer.write::<Sheet>(&*sheet.read()?);
+        }
+        writer.write(&results.auctions.len());
+        for result in &results.auctions {
+            writer.write(result);
+        }
+        writer.write(&results.carry);
+        Ok(writer.finish())
+    }
+
+    /// Gives the sheets to `take` one by one, and returns the rest.
+    /// The bytes may be a cheater's. This is heavy work.
+    pub fn read(&self, mut take: impl FnMut(Sheet)) -> Result<Record, Unreadable> {
+        let mut reader = Reader { pieces: self.pieces.iter(), buffer: Vec::new(), start: 0 };
+        let (publication, seals, books, sheets): (_, _, _, usize) = reader.next(usize::MAX)?;
+        for _ in 0..sheets {
+            take(reader.next(2 * MAX_SHEET_BYTES as usize)?);
+        }
+        reader.fill(usize::MAX)?;
+        let (results, carry) = reader.next(0)?;
+        if reader.start < reader.buffer.len() {
+            return Err(Unreadable::Malformed);
+        }
+        Ok(Record { publication, seals, books, sheets: Vec::new(), results, carry })
+    }
+
+    pub async fn write_to(self, host: &Host, mut journal: Journal) -> Result<(), DiskError> {
+        let writing = host.spawn_heavy(async move {
+            for pieces in self.pieces.chunks(PIECES_A_SYNC) {
+                for piece in pieces {
+                    journal.append(piece.read()?);
+                }
+                journal.sync().await?;
+            }
+            Ok(())
+        });
+        writing.await
+    }
+}
+
+/// One page of a party's sheets among these, and whether it is the last.
+pub fn page_of<'a>(
+    own: impl Iterator<Item = &'a KeptSheet>,
+    after: Option<SheetId>,
+) -> Result<(Vec<Sheet>, bool), DiskError> {
+    let own = own.map(|sheet| (sheet.id(), sheet.summary().weight_bytes.into(), sheet)).collect();
+    let (page, is_last) = page::sheet_page(own, after);
+    let mut sheets = Vec::new();
+    for sheet in page {
+        sheets.push(Sheet::clone(&*sheet.read()?));
+    }
+    Ok((sheets, is_last))
+}
+
+struct Writer {
+    record: EncodedRecord,
+    buffer: Vec<u8>,
+}
+
+impl Writer {
+    fn write<T: Serialize>(&mut self, value: &T) {
+        self.buffer.extend_from_slice(&codec::encode(value));
+        let whole_bytes = self.buffer.len() - self.buffer.len() % PIECE_BYTES;
+        for piece in self.buffer[..whole_bytes].chunks(PIECE_BYTES) {
+            self.record.push(Bytes::copy_from_slice(piece));
+        }
+        self.buffer.drain(..whole_bytes);
+    }
+
+    fn finish(mut self) -> EncodedRecord {
+        if !self.buffer.is_empty() {
+            self.record.push(Bytes::copy_from_slice(&self.buffer));
+        }
+        self.record
+    }
+}
+
+struct Reader<'a> {
+    pieces: std::slice::Iter<'a, Spooled>,
+    buffer: Vec<u8>,
+    /// Of what is not decoded yet.
+    start: usize,
+}
+
+impl Reader<'_> {
+    /// Reads on until so much waits to be decoded, or there is no more.
+    fn fill(&mut self, bytes: usize) -> Result<(), Unreadable> {
+        self.buffer.drain(..self.start);
+        self.start = 0;
+        while self.buffer.len() < bytes
+            && let Some(piece) = self.pieces.next()
+        {
+            self.buffer.extend_from_slice(&piece.read().map_err(Unreadable::Disk)?);
+        }
+        Ok(())
+    }
+
+    /// It gives up once `bytes_max` have not sufficed.
+    fn next<T: DeserializeOwned>(&mut self, bytes_max: usize) -> Result<T, Unreadable> {
+        loop {
+            let waiting = &self.buffer[self.start..];
+            // The same allowance as in `Record::decode`.
+            let list_bytes_max = 4 * waiting.len() + REPLY_LIST_BYTES_MAX;
+            if let Ok((value, rest)) = codec::decode_start_within(waiting, list_bytes_max) {
+                self.start = self.buffer.len() - rest.len();
+                return Ok(value);
+            }
+            if waiting.len() >= bytes_max || self.pieces.len() == 0 {
+                return Err(Unreadable::Malformed);
+            }
+            self.fill(2 * waiting.len() + 1)?;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use bulkhead_primitives::Window;
+
+    #[test]
+    fn values_come_back_whole_however_they_fall_across_pieces() {
+        let record = EncodedRecord::new(Window::first(0).shard(0), Spool::in_memory());
+        let mut writer = Writer { record, buffer: Vec::new() };
+        let lengths = [0, PIECE_BYTES - 5, 9, 3 * PIECE_BYTES, 1];
+        let values = lengths.map(|length| Bytes::from(vec![length as u8; length]));
+        for value in &values {
+            writer.write(value);
+        }
+        let record = writer.finish();
+        let pieces: Vec<_> = record.pieces.iter().map(|piece| piece.read().unwrap()).collect();
+        assert!(pieces.iter().eq(codec::encode(&values).chunks(PIECE_BYTES)));
+
+        let reader = || Reader { pieces: record.pieces.iter(), buffer: Vec::new(), start: 0 };
+        let mut patient = reader();
+        assert!(values.iter().all(|value| patient.next::<Bytes>(usize::MAX).unwrap() == value));
+        assert!(patient.next::<Bytes>(usize::MAX).is_err());
+        assert!(reader().next::<[Bytes; 4]>(PIECE_BYTES).is_err());
+    }
+}
