@@ -150,6 +150,12 @@ for n in {0..6}; do start $n control; start $n 0; done
 all_serve 2 {0..6}
 round lane 3
 
+step "Moving to other circuits"
+five circuits lane | grep "on these circuits already"
+five circuits lane --for-rtt-ms 60 --for-mbit 1000
+eventually shows 0 "lane: serial 1, hash $("$bulkhead" --version | sed 's/.*circuits \(.*\))/\1/'), for 60 ms"
+round lane 4
+
 step "A new version of the rule"
 deploy lane-2
 five retire lane

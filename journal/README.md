@@ -150,3 +150,6 @@ If you read only five, read 01, 40, 71, 100 and 125.
 | [156](156-workers-lost-in-turn.md) | Workers lost in turn |
 | [178](178-two-clocks.md) | Two clocks |
 | [179](179-timers-in-one-place.md) | Timers in one place, and a bidder that is far away |
+| [160](160-a-hash-of-the-circuits.md) | A hash of the circuits |
+| [161](161-a-window-that-is-computed-twice.md) | A window that is computed twice |
+| [162](162-a-windows-failure-is-its-own.md) | A window's failure is its own |

@@ -17,7 +17,7 @@ mod supervisor;
 mod tables;
 mod values;
 
-use std::{io, process::ExitCode};
+use std::{io, process::ExitCode, sync::LazyLock};
 use tracing_subscriber::EnvFilter;
 
 /// Frames are allocated on one thread and freed on another, which the system's allocator does slowly.
@@ -32,9 +32,14 @@ Where to start:
   to bid             bulkhead demo --serve, then agent          docs/bidding.md
   to be an operator  bulkhead configure, status and admin       docs/deployment.md";
 
+/// Operators compare the hash of their circuits before they move a deployment to it.
+static VERSION: LazyLock<String> = LazyLock::new(|| {
+    format!("{} (circuits {:.16})", env!("CARGO_PKG_VERSION"), bulkhead_deployment::CIRCUITS_HASH.to_string())
+});
+
 /// Sealed-bid auctions with no trusted auctioneer.
 #[derive(Debug, clap::Parser)]
-#[command(name = "bulkhead", version, after_help = FIRST_STEPS)]
+#[command(name = "bulkhead", version = VERSION.as_str(), after_help = FIRST_STEPS)]
 pub struct Arguments {
     #[command(subcommand)]
     pub command: commands::Command,

@@ -5,14 +5,15 @@
 //!
 //! - A mask of a block must always cover the same *shares*. It is known by the keys that were derived for it and its
 //!   place in their streams, so two labels that meet show up too.
+//! - All operators must put a gate's mask on shares of one value, which lie on one polynomial.
 //! - A pad outlives the circuits, and other circuits give other shares of the same result. That shows nothing: the
 //!   difference of the two sharings is zero at 0, so t operators know all of it from their own shares. So under one
 //!   serial a pad must cover the same shares, and under all of them the same *value*.
 //!
 //! A node never records, and then each use costs one look at a thread-local value.
 
-use crate::{CircuitsSerial, Seeds, field::Small, prf::Key};
-use bulkhead_primitives::{AuctionId, OperatorId, Party, Window};
+use crate::{BlockName, CircuitsSerial, GROUP_WORDS, Seeds, Shares, field::Small, prf::Key};
+use bulkhead_primitives::{AuctionId, Digest, OperatorId, Party, Window};
 use std::{
     cell::RefCell,
     collections::{BTreeMap, HashMap},
@@ -53,6 +54,8 @@ pub(crate) struct KeysId([u8; 16]);
 struct Ledger {
     /// The hash of the shares under each mask.
     covered: HashMap<(KeysId, u128), [u8; 16]>,
+    /// For each input of each group of gates in each block, the first t + 1 operators' [`sketch`]es of it.
+    gate_sketches: HashMap<(Digest, usize), BTreeMap<OperatorId, Planes>>,
     pad_shares: BTreeMap<(Pad, CircuitsSerial), BTreeMap<OperatorId, Planes>>,
     /// Known once t + 1 operators have put the pad on under one serial.
     pad_values: BTreeMap<Pad, Vec<u8>>,
@@ -104,6 +107,43 @@ pub(crate) fn note(purpose: Purpose, keys: KeysId, place: u128, shares: &[&[u8]]
         let before = ledger.covered.insert((keys, place), covered);
         ledger.findings.entry(purpose).or_default().count(before, covered);
     });
+}
+
+/// Says that the owner of `seeds` puts the mask at this place in a block on one group of these shares.
+pub(crate) fn note_gate_input(block: &BlockName, place: usize, seeds: &Seeds, shares: &Shares, group: usize) {
+    let block = Digest::of("block", block);
+    let sketches = shares.planes.each_ref().map(|plane| sketch(plane, group));
+    LEDGER.with_borrow_mut(|ledger| {
+        let Some(ledger) = ledger else { return };
+        let planes = sketches.map(|sketch| sketch.to_le_bytes().to_vec());
+        let known = ledger.gate_sketches.entry((block, place)).or_default();
+        if known.contains_key(&seeds.operator()) {
+            return;
+        }
+        if known.len() < seeds.committee().witnesses() {
+            known.insert(seeds.operator(), planes);
+            return;
+        }
+        let mut with_ours = known.clone();
+        with_ours.pop_last();
+        with_ours.insert(seeds.operator(), planes);
+        if interpolate(&with_ours) != interpolate(known) {
+            ledger.findings.entry(Purpose::GateInput).or_default().conflicting += 1;
+        }
+    });
+}
+
+/// Shortens one group of a plane to a word. It is linear, so the sketches of shares are shares of a sketch.
+fn sketch(plane: &[u64], group: usize) -> u64 {
+    let mut sketch = 0;
+    for word in plane.iter().skip(group * GROUP_WORDS).take(GROUP_WORDS).rev() {
+        // A step of xorshift, so that equal differences in two words do not cancel.
+        sketch ^= sketch << 13;
+        sketch ^= sketch >> 7;
+        sketch ^= sketch << 17;
+        sketch ^= word;
+    }
+    sketch
 }
 
 /// Says that the owner of `seeds` is about to put this pad on these shares.
@@ -176,6 +216,26 @@ mod tests {
             }
         });
         assert_eq!(findings[&Purpose::GateInput], Uses { first: 2, repeated: 3, conflicting: 1 });
+    }
+
+    #[test]
+    fn it_finds_one_operator_that_masks_another_value_than_the_rest() {
+        let conflicts = |deviant: Option<usize>| {
+            let ((), findings) = record(|| {
+                let everyone = Everyone::new(Committee::Seven);
+                for (operator, block) in everyone.blocks(triples()).iter().enumerate() {
+                    let number = u8::from(deviant == Some(operator));
+                    let shares = everyone.random(number, GROUP_WORDS).remove(operator);
+                    let span = Span { groups: 0..1, first_in_block: 0 };
+                    block.mask(&span, &[shares.clone(), shares], &mut Vec::new());
+                }
+            });
+            findings[&Purpose::GateInput].conflicting
+        };
+        assert_eq!(conflicts(None), 0);
+        for deviant in 0..7 {
+            assert!(conflicts(Some(deviant)) > 0);
+        }
     }
 
     #[test]

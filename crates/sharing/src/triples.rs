@@ -138,12 +138,14 @@ impl Block {
     fn note_input_masks(&self, span: &Span, inputs: &[Shares]) {
         for (group, gates) in span.groups.clone().zip(span.first_in_block..) {
             for (input, shares) in inputs.iter().enumerate() {
-                let place = Part::InputMask.start() + self.place_of_input(gates, input) as u128;
+                let place = self.place_of_input(gates, input);
+                mask_ledger::note_gate_input(&self.name, place, &self.seeds, shares, group);
+                let counter = Part::InputMask.start() + place as u128;
                 let covered = shares.load(group);
                 mask_ledger::note(
                     Purpose::GateInput,
                     self.streams.id,
-                    place,
+                    counter,
                     &[bytemuck::bytes_of(&covered)],
                 );
             }
