@@ -18,6 +18,10 @@ Each disk already noted the lives that it announced, and the last one that it mi
 that *it* lacks, and so on back to a disk that was whole. The heir's own disk may be a link, if the shard has come home. Together they hold all that the operator ever promised, so four peers are enough, as after a restart.
 If no process along the chain has restarted, no disk can be an old copy, and the heir needs no grace period.
 
+## A request that was lost
+Meanwhile the test of a power cut took 9.55 s against its limit of 9.5. Seven workers began their lives within 4 ms, and most recoveries then stood still for exactly one retry, 300 ms.
+We take it that a first request for a report is dropped by a peer that has not opened the window yet. A recovering worker now asks again at every tick of 100 ms.
+
 ## What cannot be done
 If one of those disks is *destroyed*, the shard still waits while two cheaters keep silent. We think that it must, as long as it is to bear two cheaters besides that disk.
 
