@@ -1,7 +1,7 @@
 //! What a [`Host`](crate::Host) is made of. Node code has no use for this module: it is for those who
 //! supply a world, real or simulated, or who tamper with one.
 
-use crate::LinkKind;
+use crate::{LinkKind, LinkReport};
 use bulkhead_primitives::{Instant, PublicKey, SecretKey, Time};
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -84,6 +84,10 @@ pub trait Network: Send + Sync {
         peer: &'a PublicKey,
         kind: LinkKind,
     ) -> Attempt<'a, Connection>;
+    /// See [`Host::links`](crate::Host::links). A world without packets has nothing to say.
+    fn links(&self) -> Vec<LinkReport> {
+        Vec::new()
+    }
 }
 
 pub trait Acceptor: Send + Sync {

@@ -36,7 +36,7 @@ pub use contain::Panic;
 pub use dial::{Dial, Event, Events};
 pub use fair::FairQueue;
 pub use journal::{DiskError, Journal};
-pub use link::{Incoming, Limits, Link, LinkKind, Listener, Receiver};
+pub use link::{Incoming, Limits, Link, LinkKind, LinkReport, Listener, Receiver, Transport};
 pub use link_budget::{Charge, LinkBudget};
 pub use mesh::{Inbox, Mesh};
 pub use outbox::Sender;

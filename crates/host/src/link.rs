@@ -86,6 +86,24 @@ impl Limits {
     }
 }
 
+/// How a link to another operator is doing.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct LinkReport {
+    pub peer: PublicKey,
+    pub kind: LinkKind,
+    /// On TCP, that of the handshake.
+    pub round_trip: Duration,
+    pub transport: Transport,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Transport {
+    /// Within one machine, or where UDP does not get through.
+    Tcp { congestion_control: String },
+    /// The counts are since the link began. It sends at most its window in a round trip.
+    Quic { sent_packets: u64, lost_packets: u64, window_bytes: u64 },
+}
+
 /// A connection. It lasts until it breaks or its receiver is dropped.
 pub struct Link {
     pub peer: PublicKey,
@@ -228,6 +246,11 @@ impl Incoming {
 }
 
 impl Host {
+    /// The links that this process has dialled to other operators, and that are up.
+    pub fn links(&self) -> Vec<LinkReport> {
+        self.backends().network.links()
+    }
+
     /// Listens as `key` at `"host:port"`. Port 0 is any free one.
     pub async fn listen(&self, address: &str, key: &SecretKey) -> io::Result<Listener> {
         Ok(Listener { host: self.clone(), acceptor: self.backends().network.listen(address, key).await? })

@@ -27,6 +27,8 @@ mod view;
 pub mod wire;
 mod worker;
 
+pub use memory::bidders_quic_bytes;
+
 use bulkhead_folder::OwnFolder;
 use bulkhead_host::{DiskError, Host};
 use bulkhead_primitives::{Digest, SecretKey};

@@ -8,6 +8,7 @@
 //! | --- | --- | --- |
 //! | sheets, records, and what is kept for laggards | 1/8 | all shards and windows |
 //! | bidders' links | 1/16, and as much again for their buffers | all bidders |
+//! | the QUIC connections of busy bidders | 1/32. Any more stay on TCP | all bidders |
 //! | sheets that wait for their check | 1/32, and one request for each party | all bidders |
 //! | bids as shares | 1/16 | each open window |
 //! | prepared products, and pages touched ahead of the close | 1/16 each | the window that closes next |
@@ -24,6 +25,11 @@ use tokio::sync::Semaphore;
 const IDLE_BYTES: u64 = 32 << 20;
 /// Less would not hold one request and one page of results, and then nobody could be served.
 const LINK_BYTES_MIN: usize = 16 << 20;
+
+/// What to give [`Runtime::allow_quic_from_bidders`](bulkhead_host::Runtime::allow_quic_from_bidders).
+pub fn bidders_quic_bytes(memory_bytes: u64) -> usize {
+    usize::try_from(memory_bytes / 32).unwrap_or(usize::MAX)
+}
 
 pub struct Budgets {
     pub spools: SpoolBudget,

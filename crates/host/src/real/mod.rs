@@ -1,10 +1,11 @@
-//! Hosts on this machine: its clock, its files, and TLS over TCP.
+//! Hosts on this machine: its clock, its files, TLS over TCP, and QUIC.
 
 mod disk;
 mod names;
 mod network;
 mod plain;
 mod pool;
+mod quic;
 mod scratch;
 mod sockets;
 mod stream;
@@ -32,7 +33,10 @@ use std::{
     sync::Arc,
     time::{Duration, SystemTime},
 };
-use tokio::{runtime, sync::Notify};
+use tokio::{
+    runtime,
+    sync::{Notify, Semaphore},
+};
 
 /// How many threads each kind of task has. The disk and name lookups each have threads of their own besides.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -56,7 +60,7 @@ pub struct Runtime {
     disk: Option<runtime::Runtime>,
     disk_threads: disk::DiskThreads,
     scheduler: Arc<Threaded>,
-    network: Arc<network::Tcp>,
+    network: Arc<network::Internet>,
 }
 
 impl Runtime {
@@ -81,9 +85,12 @@ impl Runtime {
             origin: Instant::LONG_AGO + since_1970(),
         };
         let disk = runtime::Builder::new_current_thread().thread_name("disk").build()?;
-        let network = network::Tcp {
+        let network = network::Internet {
             names: names::Names::new(resolver),
             sockets: sockets::Sockets::new(open_file_limit() / 4 * 3),
+            dialler: Arc::default(),
+            bidders_room: Arc::new(Semaphore::new(0)),
+            dialled: Mutex::default(),
         };
         Ok(Self {
             light: Some(light),
@@ -97,6 +104,11 @@ impl Runtime {
     /// Has each heavy thread call `tidy` whenever it has run out of work for a while. Only the first is kept.
     pub fn on_idle(&self, tidy: fn()) {
         self.scheduler.heavy.on_idle.set(tidy).ok();
+    }
+
+    /// Lets as many busy bidders' links move to QUIC as this much memory can hold. Until it is called, none does.
+    pub fn allow_quic_from_bidders(&self, memory_bytes: usize) {
+        self.network.bidders_room.add_permits(memory_bytes / quic::Profile::BIDDER_BYTES_MAX);
     }
 
     /// A host that keeps its journals in `folder`, which is made when it is first needed.

@@ -1,26 +1,30 @@
-//! Listening and connecting over TCP.
+//! Listening and connecting. Every link starts on TCP, and some then move to [`quic`].
 
 use super::{
     names::Names,
+    quic,
     sockets::{Class, Duplex, STRANGERS_MAX, Sockets},
     stream, tls,
 };
 use crate::{
-    LinkKind,
+    LinkKind, LinkReport, Transport,
     backend::{Acceptor, Attempt, Connection, Network},
 };
 use bulkhead_primitives::{PublicKey, SecretKey};
+use parking_lot::Mutex;
 use rustls::pki_types::ServerName;
 use socket2::{SockRef, TcpKeepalive};
 use std::{
     io,
+    net::{Ipv4Addr, Ipv6Addr, SocketAddr},
     pin::Pin,
-    sync::Arc,
+    sync::{Arc, Weak},
     task::{Context, Poll, ready},
-    time::Duration,
+    time::{Duration, Instant},
 };
 use tokio::{
     net::{TcpListener, TcpSocket, TcpStream},
+    sync::Semaphore,
     task::JoinSet,
     time::{Sleep, sleep, timeout},
 };
@@ -31,15 +35,27 @@ const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(10);
 /// They are rare, since a gateway has thousands of idle links.
 const SILENCE_BEFORE_PROBES: Duration = Duration::from_secs(60);
 /// How long what was sent may go unacknowledged.
-#[cfg(target_os = "linux")]
-const ACKNOWLEDGEMENT_PATIENCE: Duration = Duration::from_secs(15);
+pub const ACKNOWLEDGEMENT_PATIENCE: Duration = Duration::from_secs(15);
 
-pub struct Tcp {
+pub struct Internet {
     pub names: Arc<Names>,
     pub sockets: Arc<Sockets>,
+    pub dialler: Arc<quic::Dialler>,
+    /// How many more of bidders' links may move to QUIC.
+    pub bidders_room: Arc<Semaphore>,
+    /// Our links to other operators, as they began.
+    pub dialled: Mutex<Vec<(LinkReport, Weak<quic::Upgrade>)>>,
 }
 
-impl Network for Tcp {
+impl Internet {
+    fn note_dialled(&self, report: LinkReport, upgrade: &Arc<quic::Upgrade>) {
+        let mut dialled = self.dialled.lock();
+        dialled.retain(|(_, upgrade)| upgrade.strong_count() > 0);
+        dialled.push((report, Arc::downgrade(upgrade)));
+    }
+}
+
+impl Network for Internet {
     fn listen<'a>(&'a self, address: &'a str, key: &'a SecretKey) -> Attempt<'a, Box<dyn Acceptor>> {
         Box::pin(async move {
             let addresses = self.names.look_up(address, key.public()).await?;
@@ -48,10 +64,22 @@ impl Network for Tcp {
             socket.set_reuseaddr(true)?;
             socket.bind(address)?;
             let listener = socket.listen(STRANGERS_MAX as u32)?;
+            let address = listener.local_addr()?;
+            let tls = tls::server(key).map_err(io::Error::other)?;
+            let mut quic = None;
+            if can_lose_packets(address) {
+                match quic::Listener::bind(address, tls.clone(), self.bidders_room.clone()) {
+                    Ok(listener) => quic = Some(Arc::new(listener)),
+                    Err(error) => {
+                        tracing::warn!(%address, %error, "cannot listen on UDP, so links stay on TCP")
+                    }
+                }
+            }
             Ok(Box::new(Door {
-                address: listener.local_addr()?.to_string(),
+                address: address.to_string(),
                 listener,
-                tls: tls::server(key).map_err(io::Error::other)?.into(),
+                quic,
+                tls: tls.into(),
                 handshakes: JoinSet::new(),
                 sockets: self.sockets.clone(),
                 rest: None,
@@ -70,19 +98,87 @@ impl Network for Tcp {
             let addresses = self.names.look_up(address, peer).await?;
             let socket = TcpStream::connect(addresses.as_slice()).await?;
             tune(&socket)?;
-            let name = ServerName::from(socket.peer_addr()?.ip());
-            let connector = TlsConnector::from(tls::client(key, peer, kind).map_err(io::Error::other)?);
+            let address = socket.peer_addr()?;
+            let congestion_control = congestion_control(&socket);
+            let tls = tls::client(key, peer, kind).map_err(io::Error::other)?;
             let socket = Duplex(self.sockets.open(socket, Class::Dialled));
-            let (Duplex(socket), session) = connector.connect(name, socket).await?.into_inner();
-            stream::split(peer.clone(), socket, session.into())
+            let start = Instant::now();
+            let handshake = TlsConnector::from(tls.clone()).connect(ServerName::from(address.ip()), socket);
+            let (Duplex(socket), session) = handshake.await?.into_inner();
+            let round_trip = start.elapsed();
+
+            let link = stream::Established::new(peer.clone(), socket, session.into())?;
+            if let Some(profile) = quic::Profile::of(kind) {
+                if profile == quic::Profile::Operator {
+                    let transport = Transport::Tcp { congestion_control };
+                    self.note_dialled(
+                        LinkReport { peer: peer.clone(), kind, round_trip, transport },
+                        &link.upgrade,
+                    );
+                }
+                if can_lose_packets(address)
+                    && !quic::knob("tcp")
+                    && !(profile == quic::Profile::Bidder && quic::knob("bidders-tcp"))
+                {
+                    let due = link.upgrade.due(profile);
+                    let dialler = self.dialler.clone();
+                    let ticket = link.ticket;
+                    link.upgrade.start(async move {
+                        due.await;
+                        let called = Box::pin(dialler.call(address, tls, ticket, profile, round_trip)).await;
+                        called
+                            .inspect_err(|error| tracing::warn!(%address, %error, "a link stays on TCP"))
+                            .ok()
+                    });
+                }
+            }
+            Ok(link.split(None))
         };
         Box::pin(async { timeout(HANDSHAKE_TIME_MAX, attempt).await? })
     }
+
+    fn links(&self) -> Vec<LinkReport> {
+        let mut reports = Vec::new();
+        for (report, upgrade) in self.dialled.lock().iter() {
+            let Some(upgrade) = upgrade.upgrade() else { continue };
+            let mut report = report.clone();
+            if let Some(path) = upgrade.path() {
+                report.round_trip = path.rtt;
+                report.transport = Transport::Quic {
+                    sent_packets: path.sent_packets,
+                    lost_packets: path.lost_packets,
+                    window_bytes: path.cwnd,
+                };
+            }
+            reports.push(report);
+        }
+        reports
+    }
+}
+
+/// Within one machine nothing is lost, and the kernel's TCP costs less than QUIC does. The rest of 127.0.0.0/8 counts
+/// as remote, so that QUIC can be tried on one machine.
+fn can_lose_packets(address: SocketAddr) -> bool {
+    address.ip() != Ipv4Addr::LOCALHOST && address.ip() != Ipv6Addr::LOCALHOST
+}
+
+fn congestion_control(socket: &TcpStream) -> String {
+    #[cfg(target_os = "linux")]
+    if let Ok(name) = SockRef::from(socket).tcp_congestion() {
+        return String::from_utf8_lossy(&name).trim_end_matches('\0').into();
+    }
+    "unknown".into()
 }
 
 fn tune(socket: &TcpStream) -> io::Result<()> {
     socket.set_nodelay(true)?;
+    let is_remote = can_lose_packets(socket.peer_addr()?) || can_lose_packets(socket.local_addr()?);
     let socket = SockRef::from(socket);
+    // Unlike Cubic, BBR does not slow to a crawl over a few lost packets. The host may not allow it.
+    #[cfg(target_os = "linux")]
+    if is_remote && !quic::knob("host-tcp") {
+        socket.set_tcp_congestion(b"bbr").ok();
+    }
     // Without this a connection backs off for minutes during a partition, and idles long after it.
     #[cfg(target_os = "linux")]
     socket.set_tcp_user_timeout(Some(ACKNOWLEDGEMENT_PATIENCE))?;
@@ -94,6 +190,7 @@ fn tune(socket: &TcpStream) -> io::Result<()> {
 struct Door {
     address: String,
     listener: TcpListener,
+    quic: Option<Arc<quic::Listener>>,
     tls: TlsAcceptor,
     handshakes: JoinSet<io::Result<Connection>>,
     sockets: Arc<Sockets>,
@@ -122,12 +219,13 @@ impl Door {
         let tuned = tune(&socket);
         let socket = Duplex(self.sockets.open(socket, Class::Stranger));
         let tls = self.tls.clone();
+        let quic = self.quic.clone();
         self.handshakes.spawn(async move {
             tuned?;
             let (Duplex(socket), session) =
                 timeout(HANDSHAKE_TIME_MAX, tls.accept(socket)).await??.into_inner();
             let peer = tls::peer(&session).map_err(io::Error::other)?;
-            stream::split(peer, socket, session.into())
+            Ok(stream::Established::new(peer, socket, session.into())?.split(quic))
         });
     }
 }

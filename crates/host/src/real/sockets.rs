@@ -121,8 +121,7 @@ impl Sockets {
         drop(table);
         if let Some(displaced) = displaced.and_then(|displaced| displaced.upgrade()) {
             tracing::debug!("closing a caller's connection to make room for another");
-            displaced.inward.close();
-            displaced.outward.close();
+            displaced.close();
         }
         socket
     }
@@ -154,6 +153,21 @@ impl Socket {
 
     pub fn poll_write(&self, context: &mut Context, pieces: &[IoSlice]) -> Poll<io::Result<usize>> {
         self.outward.poll(context, |half, context| half.poll_write_vectored(context, pieces))
+    }
+
+    /// For a connection that carries nothing any more. Under a limit on unacknowledged data, Linux would end it as soon
+    /// as one keep-alive probe is lost.
+    pub fn forgive_lost_probes(&self) -> io::Result<()> {
+        #[cfg(target_os = "linux")]
+        if let Some(half) = &*self.outward.stream.lock() {
+            socket2::SockRef::from(half.as_ref()).set_tcp_user_timeout(None)?;
+        }
+        Ok(())
+    }
+
+    pub fn close(&self) {
+        self.inward.close();
+        self.outward.close();
     }
 
     /// Tells the peer that nothing more will be written.

@@ -4,6 +4,7 @@
 //! in large pieces, and an idle connection holds no buffer of ours.
 
 use super::{
+    quic::{self, Sending, Upgrade},
     sockets::{Class, Socket},
     tls,
 };
@@ -19,12 +20,17 @@ use std::{
     collections::VecDeque,
     future::poll_fn,
     io::{self, BufRead, IoSlice, Write},
-    sync::Arc,
+    sync::{Arc, Weak},
     task::{Context, Poll, ready},
 };
-use tokio::io::ReadBuf;
+use tokio::{
+    io::ReadBuf,
+    sync::{mpsc, oneshot},
+};
 
 const LENGTH_BYTES: usize = 4;
+/// In place of a length, the last thing on TCP: all later frames come over QUIC. No frame is that long.
+const MOVE_MARK: [u8; LENGTH_BYTES] = [0xff; LENGTH_BYTES];
 /// How much is read or written with one system call.
 const PIECE_BYTES: usize = 256 << 10;
 /// Smaller pieces of plaintext are gathered, so that they share TLS records.
@@ -36,22 +42,49 @@ thread_local! {
 
 type Session = Arc<Mutex<rustls::Connection>>;
 
-pub fn split(
+/// A TLS session whose handshake is over.
+pub struct Established {
+    pub ticket: quic::Ticket,
+    pub upgrade: Arc<Upgrade>,
     peer: PublicKey,
-    socket: Arc<Socket>,
-    mut session: rustls::Connection,
-) -> io::Result<Connection> {
-    let kind = tls::kind(&session).map_err(io::Error::other)?;
-    session.set_buffer_limit(None);
-    let mut frames = Frames::default();
-    frames.absorb(&mut session, 0)?;
-    let session = Arc::new(Mutex::new(session));
-    Ok(Connection {
-        peer,
-        kind,
-        reader: Box::new(Inward { socket: socket.clone(), session: session.clone(), frames }),
-        writer: Box::new(Outward { socket, session }),
-    })
+    kind: LinkKind,
+    inward: Inward,
+    outward: Outward,
+}
+
+impl Established {
+    pub fn new(peer: PublicKey, socket: Arc<Socket>, mut session: rustls::Connection) -> io::Result<Self> {
+        let kind = tls::kind(&session).map_err(io::Error::other)?;
+        let ticket = quic::ticket(&session)?;
+        session.set_buffer_limit(None);
+        let mut frames = Frames::default();
+        frames.absorb(&mut session, 0)?;
+
+        let session = Arc::new(Mutex::new(session));
+        let (upgrade, quic_ready, quic_stream) = Upgrade::new(socket.clone());
+        let inward = Inward {
+            socket: socket.clone(),
+            session: session.clone(),
+            frames,
+            quic_stream,
+            has_moved: false,
+            invitation: None,
+            upgrade: upgrade.clone(),
+        };
+        let outward = Outward { socket, session, quic_ready, quic: None, upgrade: upgrade.clone() };
+        Ok(Self { ticket, upgrade, peer, kind, inward, outward })
+    }
+
+    /// If we were called, `listener` is where the peer may call again over QUIC, once its key is recognised.
+    pub fn split(mut self, listener: Option<Arc<quic::Listener>>) -> Connection {
+        self.inward.invitation = listener.map(|listener| (Arc::downgrade(&listener), self.ticket));
+        Connection {
+            peer: self.peer,
+            kind: self.kind,
+            reader: Box::new(self.inward),
+            writer: Box::new(self.outward),
+        }
+    }
 }
 
 /// Plaintext on its way to becoming frames. Each frame gets an allocation of its own, so that keeping
@@ -99,8 +132,17 @@ impl Frames {
         }
     }
 
+    /// Whether all frames have been given out, and the mark follows them. It is then taken away.
+    fn take_move_mark(&mut self) -> bool {
+        let is_next = self.whole.is_empty() && self.undecided == MOVE_MARK;
+        if is_next {
+            self.undecided.clear();
+        }
+        is_next
+    }
+
     fn next(&mut self, frame_bytes_max: usize) -> io::Result<Option<Bytes>> {
-        if self.whole.is_empty() {
+        if self.whole.is_empty() && self.undecided != MOVE_MARK {
             self.whole.shrink_to(4);
             if let Some(length) = length_of(&self.undecided).filter(|length| *length > frame_bytes_max) {
                 tracing::warn!(length, frame_bytes_max, "a peer's frame is over the limit");
@@ -121,9 +163,23 @@ struct Inward {
     socket: Arc<Socket>,
     session: Session,
     frames: Frames,
+    quic_stream: mpsc::Receiver<Bytes>,
+    has_moved: bool,
+    invitation: Option<(Weak<quic::Listener>, quic::Ticket)>,
+    upgrade: Arc<Upgrade>,
 }
 
 impl Inward {
+    fn poll_quic(&mut self, context: &mut Context, frame_bytes_max: usize) -> Poll<io::Result<()>> {
+        if let Poll::Ready(stretch) = self.quic_stream.poll_recv(context) {
+            self.frames.cut(&stretch.ok_or(io::ErrorKind::UnexpectedEof)?, frame_bytes_max);
+            return Poll::Ready(Ok(()));
+        }
+        // All that can still come on TCP is its end.
+        ready!(self.socket.poll_read(context, &mut ReadBuf::new(&mut [0])))?;
+        Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into()))
+    }
+
     fn poll_piece(
         &mut self,
         context: &mut Context,
@@ -133,6 +189,7 @@ impl Inward {
         let mut piece = ReadBuf::new(scratch);
         ready!(self.socket.poll_read(context, &mut piece))?;
         let mut ciphertext = piece.filled();
+        self.upgrade.note_traffic(ciphertext.len());
         let mut session = self.session.lock();
         loop {
             if session.read_tls(&mut ciphertext)? == 0 {
@@ -155,6 +212,12 @@ impl Reader for Inward {
     fn recognise(&self, peer: &PublicKey, kind: LinkKind) {
         let class = if kind == LinkKind::Bidder { Class::Bidder } else { Class::Node };
         self.socket.recognise(class, peer);
+        if let Some((listener, ticket)) = &self.invitation
+            && let Some(listener) = listener.upgrade()
+            && let Some(profile) = quic::Profile::of(kind)
+        {
+            self.upgrade.start(listener.expect(*ticket, peer.clone(), kind, profile));
+        }
     }
 
     fn poll_read(&mut self, context: &mut Context, frame_bytes_max: usize) -> Poll<io::Result<Bytes>> {
@@ -162,7 +225,18 @@ impl Reader for Inward {
             if let Some(frame) = self.frames.next(frame_bytes_max)? {
                 return Poll::Ready(Ok(frame));
             }
-            ready!(CIPHERTEXT.with_borrow_mut(|scratch| self.poll_piece(context, scratch, frame_bytes_max)))?;
+            if self.frames.take_move_mark() {
+                self.has_moved = true;
+            }
+            if self.has_moved {
+                ready!(self.poll_quic(context, frame_bytes_max))?;
+            } else {
+                ready!(CIPHERTEXT.with_borrow_mut(|scratch| self.poll_piece(
+                    context,
+                    scratch,
+                    frame_bytes_max
+                )))?;
+            }
         }
     }
 }
@@ -170,6 +244,9 @@ impl Reader for Inward {
 struct Outward {
     socket: Arc<Socket>,
     session: Session,
+    quic_ready: oneshot::Receiver<Sending>,
+    quic: Option<Sending>,
+    upgrade: Arc<Upgrade>,
 }
 
 impl Outward {
@@ -182,6 +259,7 @@ impl Outward {
 
     /// Encrypts and writes the gathered bytes, and then the large piece.
     async fn flush(&mut self, gathered: &mut Vec<u8>, large: &[u8]) -> io::Result<()> {
+        self.upgrade.note_traffic(gathered.len() + large.len());
         self.session.lock().writer().write_all(gathered)?;
         self.session.lock().writer().write_all(large)?;
         gathered.clear();
@@ -226,6 +304,14 @@ impl Write for Unwaiting<'_, '_> {
 impl Writer for Outward {
     fn write(&mut self, frames: Vec<Bytes>) -> Attempt<'_, ()> {
         Box::pin(async move {
+            if let Ok(quic) = self.quic_ready.try_recv() {
+                self.flush(&mut MOVE_MARK.to_vec(), &[]).await?;
+                self.quic = Some(quic);
+            }
+            if let Some(quic) = &mut self.quic {
+                return quic.write(&frames).await;
+            }
+
             let mut gathered = Vec::new();
             for frame in frames {
                 gathered.extend(u32::try_from(frame.len()).map_err(io::Error::other)?.to_le_bytes());

@@ -77,7 +77,7 @@ fn identity(key: &SecretKey) -> Result<Arc<CertifiedKey>, Error> {
     Ok(Arc::new(CertifiedKey::new(vec![public.into()], signer)))
 }
 
-fn parse(presented: &CertificateDer) -> Result<PublicKey, Error> {
+pub fn parse(presented: &CertificateDer) -> Result<PublicKey, Error> {
     let key = presented.strip_prefix(PUBLIC_PREFIX).and_then(|bytes| PublicKey::from_bytes(bytes).ok());
     key.ok_or(CertificateError::BadEncoding.into())
 }

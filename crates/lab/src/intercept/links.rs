@@ -95,6 +95,10 @@ impl Intercepted {
 }
 
 impl Network for Intercepted {
+    fn links(&self) -> Vec<bulkhead_host::LinkReport> {
+        self.host.links()
+    }
+
     fn listen<'a>(&'a self, address: &'a str, key: &'a SecretKey) -> Attempt<'a, Box<dyn Acceptor>> {
         Box::pin(async move {
             let acceptor = self.host.backends().network.listen(address, key).await?;

@@ -98,6 +98,10 @@ impl Wired {
 }
 
 impl Network for Wired {
+    fn links(&self) -> Vec<bulkhead_host::LinkReport> {
+        self.host.links()
+    }
+
     fn listen<'a>(&'a self, address: &'a str, key: &'a SecretKey) -> Attempt<'a, Box<dyn Acceptor>> {
         Box::pin(async move {
             let acceptor = self.host.backends().network.listen(address, key).await?;
@@ -158,6 +162,10 @@ struct Inward {
 }
 
 impl Reader for Inward {
+    fn recognise(&self, peer: &PublicKey, kind: LinkKind) {
+        self.reader.recognise(peer, kind);
+    }
+
     fn poll_read(&mut self, context: &mut Context, frame_bytes_max: usize) -> Poll<io::Result<Bytes>> {
         self.socket.reader.register(context.waker());
         if !self.socket.is_dead() {

@@ -117,6 +117,10 @@ impl Impairment {
 }
 
 impl Network for Impairment {
+    fn links(&self) -> Vec<bulkhead_host::LinkReport> {
+        self.0.host.links()
+    }
+
     fn listen<'a>(&'a self, address: &'a str, key: &'a SecretKey) -> Attempt<'a, Box<dyn Acceptor>> {
         Box::pin(async move {
             let acceptor = self.0.host.backends().network.listen(address, key).await?;

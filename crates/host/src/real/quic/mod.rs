@@ -1,0 +1,189 @@
+//! Moving a link's frames from TCP to QUIC, which does not depend on the host's congestion control.
+//!
+//! Every link starts on TCP, and carries frames at once. The caller then tries QUIC on the same port number, for as
+//! long as the link lives. When that succeeds, each end writes a mark on TCP and goes on over QUIC, so frames keep
+//! their order. Where UDP is blocked it never succeeds, and nothing has waited for it.
+//!
+//! The TCP connection stays open, and the link ends when either connection does. So a killed peer's kernel still
+//! tells us at once, and the limits on callers' sockets also limit their QUIC connections.
+//!
+//! **The UDP port answers no stranger.** A caller's first packet must carry a *ticket* as its connection id. Both ends
+//! derive that from the TLS session on TCP, and the listener honours it only once it has recognised the caller's key.
+//! QUIC's own handshake must then prove the same key and kind of link.
+
+mod congestion;
+mod endpoints;
+mod parity;
+mod transfer;
+
+pub use endpoints::{Dialler, Listener, Ticket, ticket};
+pub use transfer::Sending;
+
+use super::{network::ACKNOWLEDGEMENT_PATIENCE, sockets::Socket};
+use crate::LinkKind;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use quinn::{Connection, IdleTimeout, TransportConfig};
+use std::{
+    sync::{Arc, OnceLock},
+    time::{Duration, Instant},
+};
+use tokio::{
+    sync::{Notify, OwnedSemaphorePermit, mpsc, oneshot},
+    task::JoinSet,
+};
+
+/// A link is busy once it has carried this much in a burst, which is more than TCP sends in its first round trip.
+const BURST_BYTES: f64 = (16 << 10) as f64;
+/// Up to this rate, traffic makes no burst.
+const TRICKLE_BYTES_A_SECOND: f64 = (4 << 10) as f64;
+
+/// How a kind of link uses QUIC.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Profile {
+    /// Between different operators. It moves at once.
+    Operator,
+    /// It moves only if it gets busy. Most bidders send and get a few packets a round, and QUIC would only cost more.
+    Bidder,
+}
+
+impl Profile {
+    /// What one bidder's connection can make us hold: both windows, three beyond a gap, and parity.
+    pub const BIDDER_BYTES_MAX: usize = 8 * Self::Bidder.window_bytes();
+
+    /// `None` for links that stay within one operator, or are used once.
+    pub fn of(kind: LinkKind) -> Option<Self> {
+        match kind {
+            LinkKind::Control | LinkKind::Log | LinkKind::Counterpart | LinkKind::Joint => {
+                Some(Self::Operator)
+            }
+            LinkKind::Bidder => Some(Self::Bidder),
+            LinkKind::Admin | LinkKind::Feed | LinkKind::Sibling | LinkKind::Carry => None,
+        }
+    }
+
+    /// What may be in flight. At 60 ms, that is 1 Gbit/s between operators and 70 Mbit/s to a bidder.
+    const fn window_bytes(self) -> usize {
+        match self {
+            Self::Operator => 8 << 20,
+            Self::Bidder => 512 << 10,
+        }
+    }
+
+    fn transport(self, round_trip: Duration) -> Arc<TransportConfig> {
+        let window_bytes = self.window_bytes();
+        let mut transport = TransportConfig::default();
+        transport.max_concurrent_bidi_streams(0u32.into());
+        transport.max_concurrent_uni_streams(1u32.into());
+        transport.stream_receive_window((window_bytes as u32).into());
+        transport.send_window(window_bytes as u64);
+        transport.datagram_receive_buffer_size(Some(window_bytes / 4));
+        transport.datagram_send_buffer_size(window_bytes / 4);
+        transport.initial_rtt(round_trip);
+        transport.max_idle_timeout(IdleTimeout::try_from(ACKNOWLEDGEMENT_PATIENCE).ok());
+        transport.keep_alive_interval(Some(ACKNOWLEDGEMENT_PATIENCE / 3));
+        // A link that has moved carries bursts, and the first must not wait for seven doublings of a window.
+        let initial_window_bytes = window_bytes as u64 / 8;
+        if knob("bbr") {
+            let mut bbr = quinn::congestion::BbrConfig::default();
+            bbr.initial_window(initial_window_bytes);
+            transport.congestion_controller_factory(Arc::new(bbr));
+            return Arc::new(transport);
+        }
+        transport
+            .congestion_controller_factory(Arc::new(congestion::LossTolerantCubic { initial_window_bytes }));
+        Arc::new(transport)
+    }
+}
+
+/// For comparing transports.
+pub fn knob(name: &str) -> bool {
+    static KNOBS: std::sync::LazyLock<String> =
+        std::sync::LazyLock::new(|| std::env::var("BULKHEAD_TRANSPORT").unwrap_or_default());
+    KNOBS.split(',').any(|knob| knob == name)
+}
+
+/// A QUIC connection whose handshake is over.
+pub struct Accepted {
+    connection: Connection,
+    profile: Profile,
+    /// Its place among those that a listener takes.
+    _permit: Option<OwnedSemaphorePermit>,
+}
+
+/// What a link's reader and writer share of its move to QUIC. Dropping it ends the QUIC connection.
+pub struct Upgrade {
+    socket: Arc<Socket>,
+    /// Until the move is started.
+    outlets: Mutex<Option<(oneshot::Sender<Sending>, mpsc::Sender<Bytes>)>>,
+    /// How much of a burst the link has carried on TCP, and when it last carried anything.
+    burst: Mutex<(f64, Instant)>,
+    got_busy: Arc<Notify>,
+    connection: Arc<OnceLock<Connection>>,
+    task: Mutex<JoinSet<()>>,
+}
+
+impl Upgrade {
+    /// Gives the writer's and the reader's ends too. Nothing comes to those until [`Self::start`].
+    pub fn new(socket: Arc<Socket>) -> (Arc<Self>, oneshot::Receiver<Sending>, mpsc::Receiver<Bytes>) {
+        let (to_writer, sending) = oneshot::channel();
+        let (to_reader, stretches) = mpsc::channel(1);
+        let upgrade = Self {
+            socket,
+            outlets: Mutex::new(Some((to_writer, to_reader))),
+            burst: Mutex::new((0.0, Instant::now())),
+            got_busy: Arc::default(),
+            connection: Arc::default(),
+            task: Mutex::default(),
+        };
+        (Arc::new(upgrade), sending, stretches)
+    }
+
+    /// Counts bytes that went over TCP, in either direction.
+    pub fn note_traffic(&self, bytes: usize) {
+        let now = Instant::now();
+        let (burst_bytes, last) = &mut *self.burst.lock();
+        let trickle_bytes = now.duration_since(*last).as_secs_f64() * TRICKLE_BYTES_A_SECOND;
+        *burst_bytes = (*burst_bytes - trickle_bytes).max(0.0) + bytes as f64;
+        *last = now;
+        if *burst_bytes > BURST_BYTES {
+            self.got_busy.notify_one();
+        }
+    }
+
+    /// Ends when a link of this profile should try to move.
+    pub fn due(&self, profile: Profile) -> impl Future<Output = ()> + use<> {
+        let got_busy = self.got_busy.clone();
+        async move {
+            if profile == Profile::Bidder {
+                got_busy.notified().await;
+            }
+        }
+    }
+
+    /// The link stays on TCP if the handshake gives nothing.
+    pub fn start(&self, handshake: impl Future<Output = Option<Accepted>> + Send + 'static) {
+        let Some((to_writer, to_reader)) = self.outlets.lock().take() else { return };
+        let socket = self.socket.clone();
+        let established = self.connection.clone();
+        self.task.lock().spawn(async move {
+            let Some(accepted) = handshake.await else { return };
+            let connection = established.get_or_init(|| accepted.connection.clone());
+            // Boxed, since most links never get here and each has this task.
+            let carry = Box::pin(async {
+                socket.forgive_lost_probes()?;
+                to_writer.send(Sending::open(connection.clone()).await?).ok();
+                transfer::receive(connection, accepted.profile.window_bytes(), to_reader).await
+            });
+            let ended = carry.await;
+            tracing::debug!(?ended, "a link's QUIC connection has ended");
+            connection.close(0u32.into(), b"");
+            socket.close();
+        });
+    }
+
+    /// `None` while the link is on TCP.
+    pub fn path(&self) -> Option<quinn::PathStats> {
+        Some(self.connection.get()?.stats().path)
+    }
+}

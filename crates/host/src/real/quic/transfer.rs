@@ -1,0 +1,118 @@
+//! One stream in each direction of a QUIC connection, with its parity.
+
+use super::parity::{self, BLOCK_BYTES_MAX, LossRate, Reassembly};
+use bytes::Bytes;
+use futures::FutureExt;
+use quinn::{Connection, RecvStream, SendStream};
+use std::{
+    io,
+    time::{Duration, Instant},
+};
+use tokio::sync::mpsc;
+
+/// Repairs get one part in so many of a thread. A peer can call for one with each packet, and it costs far more than
+/// a packet does. Beyond this, gaps wait for their retransmission.
+const REPAIR_TIME_PARTS: u32 = 8;
+/// A link may save up its part for so long.
+const REPAIR_CREDIT: Duration = Duration::from_secs(1);
+/// How much is taken from QUIC before it is passed on.
+const PACKETS_IN_A_TURN: usize = 128;
+const PIECE_BYTES_MAX: usize = 2 << 10;
+
+pub struct Sending {
+    connection: Connection,
+    stream: SendStream,
+    offset: u64,
+    loss: LossRate,
+}
+
+impl Sending {
+    pub async fn open(connection: Connection) -> io::Result<Self> {
+        let stream = connection.open_uni().await?;
+        Ok(Self { connection, stream, offset: 0, loss: LossRate::default() })
+    }
+
+    /// Writes each frame behind its length, as on TCP.
+    pub async fn write(&mut self, frames: &[Bytes]) -> io::Result<()> {
+        let path = self.connection.stats().path;
+        self.loss.update(path.sent_packets, path.lost_packets);
+
+        // Blocks of equal length, since a short one at the end would need nearly as much parity as a full one.
+        let total_bytes: usize = frames.iter().map(|frame| size_of::<u32>() + frame.len()).sum();
+        let block_bytes = total_bytes.div_ceil(total_bytes.div_ceil(BLOCK_BYTES_MAX).max(1));
+        let mut block = Vec::with_capacity(block_bytes);
+        for frame in frames {
+            let length = u32::try_from(frame.len()).map_err(io::Error::other)?.to_le_bytes();
+            for mut rest in [&length[..], frame] {
+                while !rest.is_empty() {
+                    if block.len() == block_bytes {
+                        let full = std::mem::replace(&mut block, Vec::with_capacity(block_bytes));
+                        self.write_block(full.into()).await?;
+                    }
+                    let (part, later) = rest.split_at(rest.len().min(block_bytes - block.len()));
+                    block.extend_from_slice(part);
+                    rest = later;
+                }
+            }
+        }
+        self.write_block(block.into()).await
+    }
+
+    async fn write_block(&mut self, block: Bytes) -> io::Result<()> {
+        self.stream.write_chunk(block.clone()).await?;
+        let datagram_bytes =
+            if super::knob("no-parity") { 0 } else { self.connection.max_datagram_size().unwrap_or(0) };
+        for datagram in parity::encode(self.offset, &block, datagram_bytes, self.loss.share()) {
+            // The path's packets may just have become too small for it.
+            self.connection.send_datagram(datagram).ok();
+        }
+        self.offset += block.len() as u64;
+        // A peer that keeps up would otherwise have this thread to itself.
+        tokio::task::consume_budget().await;
+        Ok(())
+    }
+}
+
+/// Passes on the peer's stream, in order, until the connection ends.
+pub async fn receive(
+    connection: &Connection,
+    window_bytes: usize,
+    to_reader: mpsc::Sender<Bytes>,
+) -> io::Result<()> {
+    let mut stream = connection.accept_uni().await?;
+    let mut reassembly = Reassembly::new(window_bytes);
+    let mut repairs_paid_until = Instant::now();
+    loop {
+        tokio::select! {
+            biased;
+            read = read_piece(&mut stream, &mut reassembly) => read?,
+            datagram = connection.read_datagram() => reassembly.add_parity(&datagram?),
+        }
+        // A gap is worth repairing only if what has already arrived does not fill it.
+        for _ in 0..PACKETS_IN_A_TURN {
+            if let Some(read) = read_piece(&mut stream, &mut reassembly).now_or_never() {
+                read?;
+            } else if let Some(datagram) = connection.read_datagram().now_or_never() {
+                reassembly.add_parity(&datagram?);
+            } else {
+                break;
+            }
+        }
+
+        let mut start = Instant::now();
+        while repairs_paid_until <= start + REPAIR_CREDIT && reassembly.repair() {
+            repairs_paid_until = repairs_paid_until.max(start) + start.elapsed() * REPAIR_TIME_PARTS;
+            start = Instant::now();
+        }
+        while reassembly.has_ready() {
+            to_reader.send(reassembly.take()).await.map_err(io::Error::other)?;
+        }
+        tokio::task::consume_budget().await;
+    }
+}
+
+/// Cancelling this loses nothing.
+async fn read_piece(stream: &mut RecvStream, reassembly: &mut Reassembly) -> io::Result<()> {
+    let piece = stream.read_chunk(PIECE_BYTES_MAX, false).await?.ok_or(io::ErrorKind::UnexpectedEof)?;
+    reassembly.add_piece(piece.offset, &piece.bytes).map_err(io::Error::other)
+}

@@ -1,0 +1,210 @@
+//! Links that move to QUIC, through a relay that loses or blocks their packets.
+#![expect(clippy::unwrap_used, reason = "a test fails by panicking")]
+
+use bulkhead_host::{Host, Incoming, Limits, Link, LinkKind, Listener, Runtime, Threads, Transport};
+use bulkhead_primitives::SecretKey;
+use bytes::Bytes;
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+use tokio::{
+    io::copy_bidirectional,
+    net::{TcpListener, TcpStream, UdpSocket},
+};
+
+const JOINT: Limits = Limits { kind: LinkKind::Joint, frame_bytes: 8 << 20, queue_bytes: 64 << 20 };
+const BIDDER: Limits = Limits { kind: LinkKind::Bidder, ..JOINT };
+const BLOCK_ALL: usize = 1;
+const LOSE_NONE: usize = usize::MAX;
+
+fn key(number: u8) -> SecretKey {
+    SecretKey::from_seed(&[number; 32])
+}
+
+#[derive(Default)]
+struct Packets {
+    /// One packet in so many is lost.
+    loss_parts: AtomicUsize,
+    from_caller: AtomicUsize,
+    from_listener: AtomicUsize,
+}
+
+/// A listener, and a relay in front of it.
+struct Path {
+    host: Host,
+    listener: Listener,
+    relay: String,
+    packets: Arc<Packets>,
+}
+
+impl Path {
+    async fn new(host: Host, loss_parts: usize) -> Self {
+        let listener = host.listen("127.0.0.2:0", &key(0)).await.unwrap();
+        let tcp = TcpListener::bind("127.0.0.3:0").await.unwrap();
+        let udp = UdpSocket::bind(tcp.local_addr().unwrap()).await.unwrap();
+        let relay = tcp.local_addr().unwrap().to_string();
+        let packets = Arc::new(Packets { loss_parts: loss_parts.into(), ..Packets::default() });
+        tokio::spawn(relay_connections(tcp, listener.address()));
+        tokio::spawn(relay_packets(udp, listener.address(), packets.clone()));
+        Self { host, listener, relay, packets }
+    }
+
+    async fn call(&mut self, limits: Limits) -> (Link, Incoming) {
+        let caller = key(1);
+        let listener = key(0);
+        let connecting = self.host.connect(&self.relay, &caller, listener.public(), limits);
+        let (near, far) = tokio::join!(connecting, self.listener.accept());
+        (near.unwrap(), far)
+    }
+
+    async fn link(&mut self, limits: Limits) -> (Link, Link) {
+        let (near, far) = self.call(limits).await;
+        far.recognise();
+        (near, far.admit(limits))
+    }
+
+    fn links_on_quic(&self) -> usize {
+        self.host.links().iter().filter(|link| matches!(link.transport, Transport::Quic { .. })).count()
+    }
+
+    async fn until(&self, holds: impl Fn(&Self) -> bool) {
+        while !holds(self) {
+            self.host.sleep(Duration::from_millis(5)).await;
+        }
+    }
+
+    /// The caller repeats its first packet only if it has had no answer.
+    async fn assert_calls_go_unanswered(&self) {
+        let calls = self.packets.from_caller.load(Relaxed);
+        let answers = self.packets.from_listener.load(Relaxed);
+        self.until(|path| path.packets.from_caller.load(Relaxed) >= calls + 4).await;
+        assert_eq!(self.packets.from_listener.load(Relaxed), answers);
+    }
+}
+
+async fn relay_connections(tcp: TcpListener, listener: String) {
+    loop {
+        let (mut caller, _) = tcp.accept().await.unwrap();
+        let mut called = TcpStream::connect(&listener).await.unwrap();
+        tokio::spawn(async move { copy_bidirectional(&mut caller, &mut called).await });
+    }
+}
+
+async fn relay_packets(udp: UdpSocket, listener: String, packets: Arc<Packets>) {
+    let listener = listener.parse().unwrap();
+    let mut caller = listener;
+    let mut packet = [0; 2048];
+    loop {
+        let (length, from) = udp.recv_from(&mut packet).await.unwrap();
+        let (to, count) = if from == listener {
+            (caller, &packets.from_listener)
+        } else {
+            caller = from;
+            (listener, &packets.from_caller)
+        };
+        let number = count.fetch_add(1, Relaxed) + 1;
+        if !number.is_multiple_of(packets.loss_parts.load(Relaxed)) {
+            udp.send_to(&packet[..length], to).await.ok();
+        }
+    }
+}
+
+fn on_a_path(loss_parts: usize, test: impl AsyncFnOnce(&Runtime, Path)) {
+    let runtime = Runtime::new(Threads { light: 2, heavy: 1 }).unwrap();
+    let host = runtime.host_without_disk();
+    let test = async { test(&runtime, Path::new(host.clone(), loss_parts).await).await };
+    assert!(runtime.block_on(host.timeout(Duration::from_secs(120), test)).is_some(), "it hangs");
+}
+
+/// Sends frames of every size there and back.
+async fn echo(near: &mut Link, far: &mut Link, largest_bytes: usize) {
+    let sizes = [0, 1, 1_400, largest_bytes / 3, largest_bytes].into_iter().chain(0..100);
+    let frames: Vec<Bytes> = sizes.map(|size| (0..size).map(|i| (i % 251 + size) as u8).collect()).collect();
+    assert!(frames.iter().all(|frame| near.sender.send(frame.clone())));
+    for _ in &frames {
+        assert!(far.sender.send(far.receiver.recv().await.unwrap()));
+    }
+    for frame in &frames {
+        assert!(near.receiver.recv().await.unwrap() == frame);
+    }
+}
+
+#[test]
+fn a_link_works_while_udp_is_blocked_and_keeps_its_frames_in_order_across_a_move_to_a_lossy_path() {
+    on_a_path(BLOCK_ALL, async |_, mut path| {
+        let (mut near, mut far) = path.link(JOINT).await;
+        echo(&mut near, &mut far, 1 << 20).await;
+        assert!(matches!(path.host.links()[0].transport, Transport::Tcp { .. }));
+
+        path.packets.loss_parts.store(30, Relaxed);
+        while path.packets.from_listener.load(Relaxed) < 5_000 {
+            echo(&mut near, &mut far, 1 << 20).await;
+        }
+        let Transport::Quic { lost_packets, .. } = path.host.links()[0].transport else {
+            panic!("still on TCP")
+        };
+        assert!(lost_packets > 0);
+    });
+}
+
+#[test]
+fn the_udp_port_answers_a_caller_only_once_its_key_is_recognised() {
+    on_a_path(LOSE_NONE, async |_, mut path| {
+        let (_near, far) = path.call(JOINT).await;
+        path.assert_calls_go_unanswered().await;
+        far.recognise();
+        path.until(|path| path.links_on_quic() == 1).await;
+    });
+}
+
+#[test]
+fn a_peer_that_hangs_up_is_noticed_over_tcp() {
+    on_a_path(LOSE_NONE, async |_, mut path| {
+        let (mut near, mut far) = path.link(JOINT).await;
+        while path.packets.from_listener.load(Relaxed) < 100 {
+            echo(&mut near, &mut far, 10_000).await;
+        }
+        // A killed process sends no last packet over QUIC either.
+        path.packets.loss_parts.store(BLOCK_ALL, Relaxed);
+        drop(far);
+        assert_eq!(near.receiver.recv().await, None);
+        assert_eq!(path.links_on_quic(), 1, "QUIC's own timeout has not ended it");
+    });
+}
+
+#[test]
+fn a_vote_does_not_queue_behind_products_that_nobody_reads() {
+    on_a_path(LOSE_NONE, async |_, mut path| {
+        let (products, _unread) = path.link(JOINT).await;
+        let (mut near, mut far) = path.link(Limits { kind: LinkKind::Counterpart, ..JOINT }).await;
+        path.until(|path| path.links_on_quic() == 2).await;
+        let block = Bytes::from(vec![0; 1 << 20]);
+        for _ in 0..32 {
+            products.sender.send(block.clone());
+        }
+        path.until(|path| path.packets.from_caller.load(Relaxed) > 5_000).await;
+        echo(&mut near, &mut far, 100).await;
+    });
+}
+
+#[test]
+fn a_bidder_moves_only_when_it_is_busy_and_there_is_memory_for_it() {
+    on_a_path(LOSE_NONE, async |runtime, mut path| {
+        let (mut near, mut far) = path.link(BIDDER).await;
+        near.sender.send(vec![0; 2_000].into());
+        far.receiver.recv().await.unwrap();
+        path.host.sleep(Duration::from_millis(200)).await;
+        assert_eq!(path.packets.from_caller.load(Relaxed), 0);
+
+        echo(&mut near, &mut far, 100_000).await;
+        path.assert_calls_go_unanswered().await;
+        runtime.allow_quic_from_bidders(4 << 20);
+        while path.packets.from_listener.load(Relaxed) < 1_000 {
+            echo(&mut near, &mut far, 1 << 20).await;
+        }
+    });
+}
