@@ -107,6 +107,8 @@ pub struct Status {
     /// A peer has shown a vote of ours that our disk does not have.
     pub forgot_votes: bool,
     pub peers: Vec<PeerStatus>,
+    /// To the slowest of the nearest quorum, with passing delays left out. `None` until so many have answered.
+    pub round_trip: Option<Duration>,
 }
 
 /// What a peer says of itself, and how quickly.

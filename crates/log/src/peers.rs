@@ -104,8 +104,12 @@ impl Peers {
 
     /// The round trip to the slowest of the nearest quorum, with passing delays left out.
     pub fn round_trip(&self) -> Duration {
+        self.measured_round_trip().unwrap_or_default()
+    }
+
+    pub fn measured_round_trip(&self) -> Option<Duration> {
         let quickest = self.peers.values().filter_map(|peer| peer.round_trips.iter().min().copied());
-        self.slowest_needed(quickest).unwrap_or_default()
+        self.slowest_needed(quickest)
     }
 
     pub fn round_trips(&self) -> RoundTrips {

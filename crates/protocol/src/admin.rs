@@ -82,6 +82,8 @@ pub struct Status {
     /// How many entries wait for a block.
     pub log_pending: u64,
     pub peers: Vec<PeerStatus>,
+    /// To the slowest of the nearest quorum, with passing delays left out. `None` until so many peers have answered.
+    pub round_trip_us: Option<u64>,
     pub workers: Vec<WorkerStatus>,
     pub deployments: Vec<DeploymentStatus>,
     /// The serial numbers of motions that this operator approves and the log has not enacted, each with the

@@ -5,6 +5,8 @@ use crate::{
     access::{self, Access},
     cost,
     deployment::Compilation,
+    network::{Check, IfUndeclared},
+    rule::Selection,
     tables,
     values::{seconds, size},
 };
@@ -53,6 +55,8 @@ enum Action {
         clock: Clock,
         #[command(flatten)]
         compilation: Compilation,
+        #[command(flatten)]
+        check: Check,
     },
     /// Admit bidders. A party keeps its first key for good
     ///
@@ -158,6 +162,8 @@ struct Tuning {
     /// The bandwidth of an operator to tune for [default: as it is]
     #[arg(long, value_name = "MBIT/S", value_parser = clap::value_parser!(u32).range(1..))]
     for_mbit: Option<u32>,
+    #[command(flatten)]
+    check: Check,
 }
 
 struct Office {
@@ -189,7 +195,10 @@ impl Office {
     /// Gives what was done, in words.
     async fn act(&self, action: Action) -> Result<String> {
         match action {
-            Action::Deploy { file, name, clock, mut compilation } => {
+            Action::Deploy { file, name, clock, mut compilation, check } => {
+                check
+                    .settle(&self.host, &self.admin, &mut compilation.selection, IfUndeclared::Refuse)
+                    .await?;
                 if compilation.memory.is_none() {
                     compilation.memory = Some(self.memory_for_a_shard(&compilation).await);
                 }
@@ -297,6 +306,12 @@ impl Office {
         // An administrator who comes after the others have moved it must not start another motion.
         if current.hash == CIRCUITS_HASH && current.network == network {
             return Ok(format!("`{name}` is on these circuits already: {}", describe_circuits(&current)));
+        }
+        // A move to a new release must not wait for the network to be right.
+        if tuning.for_rtt_ms.is_some() {
+            let for_mbit = Some(network.megabits_per_second);
+            let mut declared = Selection { naive: false, for_rtt_ms: tuning.for_rtt_ms, for_mbit };
+            tuning.check.settle(&self.host, &self.admin, &mut declared, IfUndeclared::Refuse).await?;
         }
         let circuits = current.next(CIRCUITS_HASH, network);
         self.enact(Change::MoveCircuits { deployment: deployment.id, circuits }).await?;

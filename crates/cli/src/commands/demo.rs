@@ -86,7 +86,8 @@ fn serve(Arguments { auctions, bids, seed, options, serving, .. }: Arguments, fo
     Playground { rule, program, folder, party, port, workers, period, auctions, bids, seed }.run()
 }
 
-fn clear_one_round(Arguments { auctions, bids, seed, options, .. }: Arguments, out: &Path) -> Result<()> {
+fn clear_one_round(Arguments { auctions, bids, seed, mut options, .. }: Arguments, out: &Path) -> Result<()> {
+    options.settle_network()?;
     let bids = bids.unwrap_or(Tidewater::default().bids);
     let rule = options.compilation.compile(LANE)?;
     let workload = Tidewater { auctions, bids, seed, ..Tidewater::default() }.generate(rule.interface())?;

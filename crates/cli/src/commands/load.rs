@@ -1,4 +1,10 @@
-use crate::{access, deployment::Compilation, files, values::seconds};
+use crate::{
+    access,
+    deployment::Compilation,
+    files,
+    network::{Check, IfUndeclared},
+    values::seconds,
+};
 use anyhow::{Context, Result, ensure};
 use bulkhead_client::Admin;
 use bulkhead_harness::{
@@ -68,6 +74,8 @@ pub struct Arguments {
     patience: Duration,
     #[command(flatten)]
     compilation: Compilation,
+    #[command(flatten)]
+    check: Check,
 }
 
 fn fraction(text: &str) -> Result<(u32, u32), &'static str> {
@@ -75,26 +83,31 @@ fn fraction(text: &str) -> Result<(u32, u32), &'static str> {
     parsed.filter(|(index, of)| index < of).ok_or("expected I/N with I below N, as in 0/4")
 }
 
-pub fn run(arguments: Arguments) -> Result<()> {
+pub fn run(mut arguments: Arguments) -> Result<()> {
     let Arguments { rounds, auctions, bids, carriers, shippers, sheets, seed, slice: (index, of), .. } =
         arguments;
     ensure!(
         of <= auctions.min(carriers).min(shippers),
         "each slice needs an auction, a carrier and a shipper"
     );
+    let cluster: Cluster = files::read_toml(&arguments.cluster)?;
+    let keys = arguments.admins.read(&arguments.cluster, &cluster)?;
+    // Every slice compiles the program, and all must arrive at one hash.
+    let if_undeclared = if of == 1 { IfUndeclared::UseMeasured } else { IfUndeclared::Refuse };
+    let selection = &mut arguments.compilation.selection;
+    arguments.check.settle_now(&cluster, keys.clone(), arguments.patience, selection, if_undeclared)?;
     let rule = arguments.compilation.compile_file(&arguments.file)?;
     let whole = Tidewater { rounds, auctions, bids, carriers, shippers, sheets, seed, equivocate: 0.0 };
     let load = Load { deployment: arguments.name.clone(), source: rule.source.clone(), whole, slices: of };
     let script = Arc::new(Slice::new(load.clone(), index)?);
 
-    let cluster: Cluster = files::read_toml(&arguments.cluster)?;
     let beside = std::path::absolute(&arguments.out)?.with_file_name("");
     let disks = tempfile::Builder::new().prefix("bidders-").tempdir_in(&beside);
     let disks = disks.with_context(|| format!("cannot write in {}", beside.display()))?;
     let runtime = Arc::new(Runtime::new(client_threads())?);
     let (host, folder, threads) = (runtime.host_without_disk(), disks.path().to_owned(), runtime.clone());
     let setting = Play {
-        admin: Admin::new(&host, &cluster, arguments.admins.read(&arguments.cluster, &cluster)?)?,
+        admin: Admin::new(&host, &cluster, keys)?,
         host,
         host_of: Box::new(move |party| threads.host(folder.join(party.to_word().to_string()))),
         program: arguments.compilation.describe(&arguments.name, &rule, access::most_workers(&cluster)),

@@ -1,7 +1,9 @@
 use crate::{
     access,
     deployment::{Compilation, Rule},
-    files, tables,
+    files,
+    network::{Check, IfUndeclared},
+    tables,
     values::seconds,
 };
 use anyhow::Result;
@@ -62,6 +64,8 @@ pub struct Options {
     pub patience: Duration,
     #[command(flatten)]
     pub compilation: Compilation,
+    #[command(flatten)]
+    check: Check,
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
@@ -70,7 +74,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
 
 /// The same, with nodes and interference of the caller's choice.
 pub fn run_with(arguments: Arguments, launcher: Launcher, director: &dyn Director) -> Result<()> {
-    let Arguments { file, workload, out, options } = arguments;
+    let Arguments { file, workload, out, mut options } = arguments;
+    options.settle_network()?;
     let rule = options.compilation.compile_file(&file)?;
     let workload = tables::read_workload(&workload, rule.interface())?;
     let Finished { report, .. } = options.plan(&rule, workload, &out, launcher)?.run(director)?;
@@ -78,6 +83,15 @@ pub fn run_with(arguments: Arguments, launcher: Launcher, director: &dyn Directo
 }
 
 impl Options {
+    /// Call this before compiling. A running cluster's network is measured.
+    pub fn settle_network(&mut self) -> Result<()> {
+        let Some(file) = &self.cluster else { return Ok(()) };
+        let cluster: Cluster = files::read_toml(file)?;
+        let keys = self.admins.read(file, &cluster)?;
+        let selection = &mut self.compilation.selection;
+        self.check.settle_now(&cluster, keys, self.patience, selection, IfUndeclared::UseMeasured)
+    }
+
     pub fn plan(&self, rule: &Rule, workload: Workload, out: &Path, launcher: Launcher) -> Result<Run> {
         let mut name = rule.interface().name.clone();
         let (venue, workers) = match &self.cluster {

@@ -1,4 +1,4 @@
-use crate::access::Operators;
+use crate::{access::Operators, network};
 use anyhow::{Result, bail};
 use bulkhead_primitives::{Time, Window};
 use bulkhead_protocol::{
@@ -8,6 +8,7 @@ use bulkhead_protocol::{
 use std::{
     fmt::Display,
     io::{self, Write},
+    time::Duration,
 };
 
 /// Show how operators are doing: peers, rounds, workers, triples and named cheaters
@@ -79,9 +80,16 @@ fn describe(status: &Status, now: Time) -> Vec<String> {
         );
         line("peers", list(status.peers.iter().map(peer)));
     }
+    let measured = status.round_trip_us.map(Duration::from_micros);
+    if let Some(measured) = measured {
+        line("network", format!("round trips of {} measured", network::milliseconds(measured)));
+    }
     for program in &status.deployments {
         line("program", deployment(program, now));
         line("circuits", format!("{}: {}", program.name, describe_circuits(&program.circuits)));
+        if let Some(advice) = measured.and_then(|measured| retuning(program, measured)) {
+            line("MISTUNED", advice);
+        }
     }
     for process in &status.workers {
         line("worker", worker(process));
@@ -189,6 +197,21 @@ pub fn describe_circuits(Circuits { serial, hash, network }: &Circuits) -> Strin
         f64::from(network.round_trip_micros) / 1e3,
         network.megabits_per_second
     )
+}
+
+fn retuning(program: &DeploymentStatus, measured: Duration) -> Option<String> {
+    let declared = program.circuits.network.round_trip();
+    let is_over = program.last_round.is_some_and(|last| last < program.open.round);
+    if is_over || !network::are_far_apart(declared, measured) {
+        return None;
+    }
+    Some(format!(
+        "{0} is for {1}, and {2} is measured; if that lasts, run `admin circuits {0} --for-rtt-ms {3}`",
+        program.name,
+        network::milliseconds(declared),
+        network::milliseconds(measured),
+        network::round_figure(measured)
+    ))
 }
 
 fn describe_stall(status: &Status, worker: &str, Stall { shard, reason }: &Stall) -> String {

@@ -60,6 +60,13 @@ pub fn of_control(status: &Status) -> Reading {
     page.each("peer_voting", "Whether a peer answers, and says that it votes.", "operator", voting);
     let round_trips = peers(|peer| Some(peer.round_trip_us? as f64 / 1e6));
     page.each("peer_round_trip_seconds", "The last round trip to a peer.", "operator", round_trips);
+    if let Some(micros) = status.round_trip_us {
+        let help = "The round trip to the slowest of the nearest quorum.";
+        page.one("measured_round_trip_seconds", help, micros as f64 / 1e6);
+    }
+    let declared = |it: &DeploymentStatus| (it.name.clone(), it.circuits.network.round_trip().as_secs_f64());
+    let help = "The round trip that a deployment's circuits are tuned for.";
+    page.each("declared_round_trip_seconds", help, "deployment", status.deployments.iter().map(declared));
 
     let deployments = |read: fn(&DeploymentStatus) -> u64| {
         status.deployments.iter().map(move |it| (it.name.clone(), read(it)))

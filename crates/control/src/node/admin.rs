@@ -92,6 +92,7 @@ impl Node {
             log_view: log.view,
             log_pending: log.pending_entries as u64,
             peers: log.peers.iter().map(peer).collect(),
+            round_trip_us: log.round_trip.map(|span| span.as_micros() as u64),
             workers: self.workers_status(),
             deployments: self
                 .ledger

@@ -11,7 +11,7 @@ mod node;
 mod stall;
 mod wire;
 
-pub use node::Misconduct;
+pub use node::{Misconduct, ORDERS_VARIABLE, Orders};
 
 use anyhow::Result;
 use bulkhead::commands::run as product;
