@@ -20,11 +20,14 @@ pub(crate) const FRAME_OVERHEAD_BYTES: usize = 32;
 #[derive(Clone)]
 pub struct Sender(Arc<Outbox>);
 
+#[derive(Default)]
 struct Outbox {
     queue: Mutex<Queue>,
     bytes_max: usize,
     filled: AtomicWaker,
     drained: Notify,
+    /// Apart from `drained`, or every write would wake those who only wait for the link's end.
+    ended: Notify,
     /// Set once the link counts against a budget.
     share: OnceLock<Share>,
 }
@@ -49,8 +52,7 @@ enum Refusal {
 
 impl Sender {
     pub(crate) fn new(bytes_max: usize) -> Self {
-        let (queue, filled, drained) = Default::default();
-        Self(Arc::new(Outbox { queue, bytes_max, filled, drained, share: OnceLock::new() }))
+        Self(Arc::new(Outbox { bytes_max, ..Outbox::default() }))
     }
 
     /// Queues a frame. If the queue is full or the link is closed, drops it and returns false.
@@ -99,6 +101,7 @@ impl Sender {
         self.0.queue.lock().closed = true;
         self.0.filled.wake();
         self.0.drained.notify_waiters();
+        self.0.ended.notify_waiters();
     }
 
     /// Closes the link, and writes nothing more.
@@ -111,7 +114,7 @@ impl Sender {
     /// that it holds for it.
     pub async fn aborted(&self) {
         loop {
-            let changed = self.0.drained.notified();
+            let changed = self.0.ended.notified();
             if self.0.queue.lock().aborted {
                 return;
             }
@@ -182,7 +185,7 @@ impl Sender {
 
     pub(crate) async fn closed(&self) {
         loop {
-            let changed = self.0.drained.notified();
+            let changed = self.0.ended.notified();
             if self.is_closed() {
                 return;
             }
@@ -221,5 +224,39 @@ impl Sender {
                 host.sleep(spacing).await;
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use futures::{FutureExt, task::ArcWake};
+    use std::{sync::atomic::AtomicUsize, task::Context};
+
+    #[derive(Default)]
+    struct Wakes(AtomicUsize);
+
+    impl ArcWake for Wakes {
+        fn wake_by_ref(wakes: &Arc<Self>) {
+            wakes.0.fetch_add(1, Ordering::Relaxed);
+        }
+    }
+
+    #[test]
+    fn a_write_does_not_wake_those_who_wait_for_the_end_of_the_link() {
+        let sender = Sender::new(1024);
+        let wakes = Arc::new(Wakes::default());
+        let waker = futures::task::waker(wakes.clone());
+        let mut context = Context::from_waker(&waker);
+        let mut end = futures::future::join(sender.closed(), sender.aborted()).boxed();
+        assert!(end.poll_unpin(&mut context).is_pending());
+
+        sender.send(Bytes::from_static(b"receipt"));
+        assert_eq!(sender.take().len(), 1);
+        assert_eq!(wakes.0.load(Ordering::Relaxed), 0);
+
+        sender.abort();
+        assert_ne!(wakes.0.load(Ordering::Relaxed), 0);
+        assert!(end.poll_unpin(&mut context).is_ready());
     }
 }

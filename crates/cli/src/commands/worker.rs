@@ -4,7 +4,7 @@ use bulkhead_host::{Host, Runtime, Threads};
 use bulkhead_primitives::SecretKey;
 use bulkhead_protocol::{operator::Operator, timing};
 use bulkhead_worker::{Config, Health};
-use std::{ffi::c_long, path::PathBuf};
+use std::{ffi::c_long, path::PathBuf, time::Duration};
 use tokio::sync::watch;
 
 /// Freed memory goes back to the system after so many windows, so that one backlog does not set a worker's size.
@@ -73,16 +73,20 @@ pub fn run_on(arguments: Arguments, wrap: impl FnOnce(Host, &SecretKey, &Operato
 /// But the pages that it keeps count against `memory_bytes`. So from half of that on, it gives them back at once.
 fn keep_freed_memory(memory_bytes: u64) -> std::io::Result<()> {
     const HALF_AN_HOUR_MS: c_long = 30 * 60 * 1000;
+    /// About as fast as the kernel hands out fresh pages. A worker that has much room is looked at seldom.
+    const GROWTH_BYTES_A_MS: u64 = 4 << 20;
     set_purge_delay(HALF_AN_HOUR_MS);
     let watch = move || {
         loop {
-            std::thread::sleep(timing::BACKOFF_MIN);
-            if resident_bytes() > memory_bytes / 2 {
+            let room_bytes = (memory_bytes / 2).saturating_sub(resident_bytes());
+            if room_bytes == 0 {
                 set_purge_delay(0);
                 return_freed_memory();
             } else {
                 set_purge_delay(HALF_AN_HOUR_MS);
             }
+            let soonest_full = Duration::from_millis(room_bytes / GROWTH_BYTES_A_MS);
+            std::thread::sleep(soonest_full.clamp(timing::BACKOFF_MIN, timing::HEARTBEAT));
         }
     };
     std::thread::Builder::new().name("memory".into()).spawn(watch).map(drop)

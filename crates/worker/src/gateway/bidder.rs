@@ -5,13 +5,15 @@
 
 use super::{Account, GREETING_BYTES, Gateway, account::Outlet, listing, subscription};
 use crate::{view::View, worker::Worker};
-use bulkhead_host::{Incoming, Limits, Link, LinkKind, Sender};
+use bulkhead_host::{Host, Incoming, Limits, Link, LinkKind, Receiver, Sender};
 use bulkhead_primitives::{PublicKey, Shard, codec};
 use bulkhead_protocol::{
     bidder::{MAX_REQUEST_BYTES, Reply, Request, Welcome, selection_digest},
     sheet::{MAX_SHEET_BYTES, Refusal, Sheet},
     timing,
 };
+use bytes::Bytes;
+use futures::FutureExt;
 use std::{collections::BTreeMap, sync::Arc};
 
 const LIMITS: Limits =
@@ -49,7 +51,7 @@ async fn serve(gateway: &Arc<Gateway>, mut link: Link, welcome: Welcome) {
     };
     answer(&welcome);
     subscription::open(gateway, &account, &link.sender);
-    while let Some(frame) = link.receiver.recv().await {
+    while let Some(frame) = next_request(&worker.host, &mut link.receiver).await {
         let _held = link.sender.charge(frame.len());
         account.charge_request(&frame);
         let debt = account.debt();
@@ -65,9 +67,15 @@ async fn serve(gateway: &Arc<Gateway>, mut link: Link, welcome: Welcome) {
             },
             Err(codec::Malformed) => return,
         }
-        // A party's next request may always be there already, so it goes behind the other parties' tasks.
-        worker.host.yield_now().await;
     }
+}
+
+/// A party's next request may always be there already. Then it goes behind the other parties' tasks. To yield after
+/// every request would wake a second thread each time, for nothing.
+async fn next_request(host: &Host, receiver: &mut Receiver) -> Option<Bytes> {
+    let Some(waiting) = receiver.recv().now_or_never() else { return receiver.recv().await };
+    host.yield_now().await;
+    waiting
 }
 
 /// Waits for a `Hello` that names a deployment in which the link's key is admitted.
