@@ -289,6 +289,9 @@ impl Shared {
 
 async fn retry(shared: Arc<Shared>) {
     loop {
+        if shared.pool.lock().is_at_rest() {
+            shared.signals.busy.notified().await;
+        }
         shared.context.host.sleep(RETRY_TICK).await;
         shared.with_pool(Pool::retry);
         for channel in &shared.streams {

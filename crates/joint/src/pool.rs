@@ -51,6 +51,7 @@ pub struct Signals {
     work: Notify,
     stragglers: Notify,
     unstarted: Notify,
+    pub busy: Notify,
     finished: Vec<Notify>,
 }
 
@@ -60,6 +61,7 @@ impl Signals {
             work: Notify::new(),
             stragglers: Notify::new(),
             unstarted: Notify::new(),
+            busy: Notify::new(),
             finished: (0..streams).map(|_| Notify::new()).collect(),
         }
     }
@@ -141,6 +143,11 @@ impl Pool {
         started
     }
 
+    /// Whether nothing is awaited from any peer. [`Signals::busy`] tells when that ends.
+    pub fn is_at_rest(&self) -> bool {
+        !self.evaluating && self.supplies.values().all(|supply| supply.in_the_making.is_empty())
+    }
+
     pub fn is_evaluating(&self) -> bool {
         self.evaluating
     }
@@ -152,6 +159,7 @@ impl Pool {
             self.start_urgent_blocks(turn, series);
         }
         turn.signals.unstarted.notify_one();
+        turn.signals.busy.notify_one();
         first
     }
 
@@ -251,6 +259,7 @@ impl Pool {
         let supply = self.supplies.entry(series).or_default();
         let index = supply.in_the_making.end;
         supply.in_the_making.end += 1;
+        turn.signals.busy.notify_one();
         if let Some(peer) = supply.early.remove(&index) {
             self.early_blocks[peer] -= 1;
         }

@@ -13,13 +13,16 @@ use super::{
 use bulkhead_engine::Engine;
 use bulkhead_host::Host;
 use bulkhead_joint::Computation;
-use bulkhead_primitives::Instant;
+use bulkhead_primitives::{Instant, Time};
+use bulkhead_protocol::timing;
 use bulkhead_sharing::Usage;
 use parking_lot::Mutex;
 use std::time::Duration;
 use tokio::sync::{mpsc, oneshot};
 
 const REVIEW: Duration = Duration::from_millis(100);
+/// Far from the close there is time to catch up with any bids, and each review may cost a rehearsal.
+const CALM_REVIEW: Duration = Duration::from_secs(5);
 /// A rehearsal on real bids takes an eighth of the engine's work for a round, so they are kept this far apart.
 const REHEARSAL_GAP: Duration = Duration::from_secs(1);
 /// A product takes a bit for its correction. Our part of it, which is kept for laggards, is the spool's concern.
@@ -89,7 +92,7 @@ pub async fn fill(clearing: &Clearing, host: Host, computation: &Computation, ar
             // The allocator has kept what the last round used.
             let opened_bits = forecast.usage.opened_bits().saturating_sub(usual.opened_bits());
             reserve.grow(&worker.host, opened_bits.min(memory_bytes / 16)).await;
-            worker.host.sleep(REVIEW).await;
+            worker.host.sleep(review_period(live)).await;
         }
     };
     tokio::select! {
@@ -165,6 +168,17 @@ impl Forecast<'_> {
         };
         self.host.compute(rehearse).await
     }
+}
+
+fn review_period(live: &Live) -> Duration {
+    let post = &live.post;
+    let close = post.worker.view().deployment(post.deployment).close_of(post.shard(live.window));
+    // A window that is closed by hand may close at any moment.
+    if close == Time::NEVER {
+        return REVIEW;
+    }
+    let calm_left = close.since(post.worker.host.wall_clock() + timing::NEAR_CLOSE);
+    calm_left.clamp(REVIEW, CALM_REVIEW)
 }
 
 /// Memory that has been touched, and goes back to the allocator at the close for the computation to find there.
