@@ -1,5 +1,8 @@
-//! Counts the log's pulses far from a close and near it, in the simulator's time.
+//! Counts the log's pulses, and the control nodes' standings, far from a close and near it, in the simulator's time.
+#![allow(clippy::unwrap_used)]
 
+use bulkhead_control::message::Message as Control;
+use bulkhead_harness::local::Node;
 use bulkhead_lab::{
     intercept::{Insider, Line, Meddler, Message},
     simulate::{Cluster, Member, Scenario, stage},
@@ -14,13 +17,16 @@ const LANE: &str = include_str!("../../../examples/lane.bh");
 /// To six peers, five times a second, for five seconds.
 const ALL_PULSES: usize = 150;
 
-/// Notes when operator 0 sends a pulse.
-struct Observer(Arc<Mutex<Vec<Time>>>);
+/// Notes when operator 0 sends a message of some kind.
+struct Observer {
+    is_counted: fn(&Message) -> bool,
+    times: Arc<Mutex<Vec<Time>>>,
+}
 
 impl Meddler for Observer {
     fn outgoing(&mut self, insider: &mut Insider, _: &Line, message: Message) -> Vec<Message> {
-        if insider.me == OperatorId(0) && matches!(message, Message::Log(Log::Pulse(_))) {
-            self.0.lock().push(insider.host.wall_clock());
+        if insider.me == OperatorId(0) && (self.is_counted)(&message) {
+            self.times.lock().push(insider.host.wall_clock());
         }
         vec![message]
     }
@@ -28,12 +34,24 @@ impl Meddler for Observer {
 
 #[test]
 fn the_log_rests_only_while_all_is_well_and_the_close_is_far() {
+    assert_rests(|message| matches!(message, Message::Log(Log::Pulse(_))), |_| true, 2);
+}
+
+#[test]
+fn control_nodes_rest_only_while_all_shards_are_served_and_the_close_is_far() {
+    let is_standing = |message: &Message| matches!(message, Message::Control(Control::Standing(_)));
+    assert_rests(is_standing, |node| node.worker.is_some(), 5);
+}
+
+/// Far from the close, the nodes of operator 3 that `is_paused` picks stand still for a while, which must be noticed
+/// within so many seconds.
+fn assert_rests(is_counted: fn(&Message) -> bool, is_paused: fn(&Node) -> bool, noticed_s: u64) {
     let workload = Arbitrary { rounds: 1, auctions: 2, members: 3, ..Arbitrary::default() };
     let mut scenario = Scenario::calm().deploying(LANE, |interface| workload.generate(interface)).unwrap();
     Arc::get_mut(&mut scenario.exchanges[0]).unwrap().period = Duration::from_secs(60);
     let pulses = Arc::new(Mutex::new(Vec::new()));
     let shared = pulses.clone();
-    scenario.meddlers.push(Box::new(move || Box::new(Observer(shared.clone()))));
+    scenario.meddlers.push(Box::new(move || Box::new(Observer { is_counted, times: shared.clone() })));
 
     let mut close = Time::NEVER;
     let script = async |cluster: &Cluster| {
@@ -42,9 +60,9 @@ fn the_log_rests_only_while_all_is_well_and_the_close_is_far() {
             deployment.closes.filter(|_| deployment.open == Window::first(0))
         });
         close = Time { unix_micros: first_close.await };
-        let nodes = cluster.nodes_of(OperatorId(3));
+        let nodes = cluster.nodes_of(OperatorId(3)).filter(is_paused);
         let machines: Vec<_> = nodes.map(|node| cluster.machine(&Member::Node(node))).collect();
-        cluster.world.host().sleep_until_wall_clock(close - Duration::from_secs(48)).await;
+        cluster.world.host().sleep_until_wall_clock(close - Duration::from_secs(50)).await;
         machines.iter().for_each(|machine| machine.pause());
         cluster.world.host().sleep_until_wall_clock(close - Duration::from_secs(40)).await;
         machines.iter().for_each(|machine| machine.resume());
@@ -57,7 +75,7 @@ fn the_log_rests_only_while_all_is_well_and_the_close_is_far() {
         pulses.lock().iter().filter(|sent| span.contains(sent)).count()
     };
     assert!(in_five_seconds_from(55) <= ALL_PULSES / 4, "idle");
-    assert!(in_five_seconds_from(46) >= ALL_PULSES - 6, "a peer is silent");
+    assert!(in_five_seconds_from(50 - noticed_s) >= ALL_PULSES - 6, "a peer is silent");
     assert!(in_five_seconds_from(36) <= ALL_PULSES / 4, "idle again");
     assert!(in_five_seconds_from(29) >= ALL_PULSES - 6, "the close is near");
 }

@@ -228,9 +228,14 @@ impl Pace {
     /// Whether to tick at a pulse. A view that some have given up on may be short of a quorum when the next
     /// entry comes, so an idle log moves on from it, slowly enough that a cheater cannot make it spin.
     pub fn tidy(&mut self) -> bool {
-        let spoiled = self.waiting_since.is_none() && self.quitters() > 0;
+        let spoiled = self.is_spoiled();
         self.ticks = self.ticks.saturating_add(spoiled.into());
         spoiled
+    }
+
+    /// Whether nothing waits for this view, and some have given up on it.
+    pub fn is_spoiled(&self) -> bool {
+        self.waiting_since.is_none() && self.quitters() > 0
     }
 }
 

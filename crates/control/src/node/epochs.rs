@@ -236,7 +236,8 @@ impl Node {
     /// restarting would never erase anything.
     async fn age_unused_epochs(&mut self) -> Result<(), Error> {
         let (now, needed) = (self.seat.host.now(), self.oldest_needed_epoch());
-        let passed = now.since(mem::replace(&mut self.epochs.aged, now)).min(2 * self.seat.pulse());
+        let longest_beat = self.resting_period() + self.seat.pulse();
+        let passed = now.since(mem::replace(&mut self.epochs.aged, now)).min(longest_beat);
         if self.vault.contents.seeds.range(..needed).next().is_none() || !self.a_quorum_has_workers(now) {
             return Ok(());
         }
@@ -290,6 +291,11 @@ impl Node {
         self.missing_epochs()
             .take(AT_ONCE_MAX)
             .for_each(|epoch| self.door.broadcast(&Message::WantSeeds(epoch)));
+    }
+
+    /// Whether a ceremony is under way, or we lack seeds that we need.
+    pub(super) fn awaits_seeds(&self) -> bool {
+        self.epochs.renewal.is_some() || self.missing_epochs().next().is_some()
     }
 
     /// A peer gets only the seeds of which it is a holder.

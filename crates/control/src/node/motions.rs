@@ -239,4 +239,8 @@ impl Node {
             self.press_motions();
         }
     }
+
+    pub(super) fn awaits_approvals(&self) -> bool {
+        !self.motions.pending.is_empty()
+    }
 }

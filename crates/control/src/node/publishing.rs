@@ -264,6 +264,10 @@ impl Node {
         ours.for_each(|vote| self.door.broadcast(&Message::Head(vote.clone())));
     }
 
+    pub(super) fn awaits_head_votes(&self) -> bool {
+        self.series.values().any(|series| !series.votes.is_empty())
+    }
+
     async fn read_published(&self, from: Window) -> Result<Vec<Published>, Error> {
         let (Some(deployment), Some(series)) =
             (self.ledger.deployment(from.deployment), self.series.get(&from.deployment))

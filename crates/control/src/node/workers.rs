@@ -6,6 +6,7 @@
 use super::{Node, seats::Caller};
 use crate::{
     Error, Seat,
+    message::Standing,
     placement::{Health, Layout, Mover, Post, Survey},
     vault::Contents,
 };
@@ -390,13 +391,21 @@ impl Node {
         let health: Vec<_> =
             health.into_iter().map(|(address, health)| (address.to_owned(), health)).collect();
         let workers: Vec<_> = health.iter().map(|(address, health)| (&**address, *health)).collect();
-        let (recent, quorum) = (4 * self.seat.pulse(), self.seat.committee.quorum());
+        let quorum = self.seat.committee.quorum();
+        let resting_period = self.resting_period();
+        let says_it_serves = |standings: &[Standing], post: Post| {
+            standings.get(post.0 as usize).and_then(|it| it.serving.get(usize::from(post.1))) == Some(&true)
+        };
         let may_move = |post: Post| {
+            // While we say that we serve the shard, our peers may be resting, and we can only give notice of a move.
+            // That wakes them, so the move itself goes by standings that are younger than any peer's notice.
+            let mut recent = 4 * self.seat.pulse();
+            if says_it_serves(&self.announced, post) {
+                recent += resting_period;
+            }
             let standings = self.standings.values().filter(|(heard, _)| now.since(*heard) <= recent);
-            let says = standings.filter_map(|(_, standings)| {
-                standings.get(post.0 as usize)?.serving.get(usize::from(post.1))
-            });
-            self.workers.fresh.get(&post) == Some(&None) || says.filter(|serving| **serving).count() >= quorum
+            let serving = standings.filter(|(_, standings)| says_it_serves(standings, post));
+            self.workers.fresh.get(&post) == Some(&None) || serving.count() >= quorum
         };
         let homes = &self.vault.contents.layout.homes;
         let served: BTreeSet<Post> = (self.workers.all.iter())

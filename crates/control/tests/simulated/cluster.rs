@@ -74,12 +74,24 @@ impl Cluster {
 
     /// Founds the cluster, with one worker for each operator, and deploys a program.
     pub async fn start(&self) {
+        self.start_with(Schedule::BY_HAND).await;
+    }
+
+    /// The same with a close that is hours away, so that the nodes rest.
+    pub async fn start_resting(&self) {
+        let period = Duration::from_secs(10_000);
+        self.start_with(Schedule { round: 0, close: self.world.now() + period, period }).await;
+        self.pass(5).await;
+    }
+
+    async fn start_with(&self, schedule: Schedule) {
         for operator in ALL {
             self.boot(operator);
             self.boot_worker(operator, 0);
         }
         self.ready(&ALL).await;
-        assert_eq!(self.approve(&ALL, deploy(program())).await, Reply::Enacted { serial: 0 });
+        let motion = Motion { serial: 0, change: Change::Deploy { program: program().into(), schedule } };
+        assert_eq!(self.approve(&ALL, motion).await, Reply::Enacted { serial: 0 });
         self.until(|| ALL.iter().all(|&operator| self.told(operator, 0, |told| told.shards.len()) > 0)).await;
     }
 

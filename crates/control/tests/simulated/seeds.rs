@@ -212,6 +212,19 @@ fn seeds_age_although_the_peers_pulses_are_slower() {
 }
 
 #[test]
+fn seeds_age_as_fast_while_the_nodes_rest() {
+    simulate(1, async |cluster| {
+        cluster.policy.old_seeds_s = 60;
+        cluster.start_resting().await;
+        leave_two_epochs_behind(cluster).await;
+        cluster.pass(50).await;
+        assert_eq!(cluster.status(0).seeds, [0, 1, 2]);
+        cluster.pass(15).await;
+        assert_eq!(cluster.status(0).seeds, [2]);
+    });
+}
+
+#[test]
 fn an_empty_disk_and_a_restarted_worker_both_learn_what_is_erased() {
     simulate(3, async |cluster| {
         cluster.policy.old_seeds_s = 20;

@@ -35,6 +35,29 @@ fn a_worker_is_added_drained_and_lost_and_peers_learn_each_route() {
     });
 }
 
+/// Whether a resting peer's standing is fresh depends on where its beat falls between ours, so all places are tried.
+#[test]
+fn a_shard_moves_while_the_peers_rest() {
+    for lag_ms in [0, 250, 500, 750, 900] {
+        simulate(1, async |cluster| {
+            cluster.start_resting().await;
+            // All overdue beats fall due as the nodes go on.
+            ALL.into_iter().for_each(|operator| cluster.control(operator).pause());
+            cluster.pass(1).await;
+            for operator in 1..7 {
+                cluster.control(operator).resume();
+            }
+            cluster.world.sleep(Duration::from_millis(lag_ms)).await;
+            cluster.control(0).resume();
+            cluster.pass(5).await;
+
+            cluster.boot_worker(0, 1);
+            cluster.pass(8).await;
+            assert_eq!(loads(cluster, 0), [1, 1]);
+        });
+    }
+}
+
 #[test]
 fn a_shard_stays_put_when_three_operators_lose_it_at_once() {
     simulate(2, async |cluster| {

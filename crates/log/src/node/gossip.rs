@@ -11,14 +11,15 @@ use crate::{
 use bulkhead_host::Event;
 use bulkhead_primitives::{OperatorId, codec};
 use bytes::Bytes;
+use std::time::Duration;
 
 /// How far ahead of our own view a leader's block is kept without our having asked for it.
 const VIEWS_AHEAD_MAX: View = 8;
 const SMALL_FRAME_BYTES: usize = 4096;
 const VOTE_BYTES_MAX: usize = 256;
 
-/// An idle node sends one pulse, and leaves out this many.
-const PULSES_SKIPPED_MAX: u32 = 4;
+/// An idle node waits so many times as long between its pulses.
+const IDLE_SLOWDOWN: u32 = 5;
 
 impl Node {
     pub(super) async fn hear(&mut self, from: OperatorId, event: Event) -> Result<(), Error> {
@@ -213,13 +214,8 @@ impl Node {
 
     /// Compares notes with every peer, and repeats whatever may have been lost.
     pub(super) fn pulse(&mut self) {
-        if self.is_idle() && self.pulses_skipped < PULSES_SKIPPED_MAX {
-            self.pulses_skipped += 1;
-        } else {
-            self.pulses_skipped = 0;
-            for peer in self.config.roster.committee().peers(self.config.me) {
-                self.send_pulse(peer);
-            }
+        for peer in self.config.roster.committee().peers(self.config.me) {
+            self.send_pulse(peer);
         }
         let tip = self.chain.tip().view;
         self.pool.overdue().into_iter().for_each(|entry| self.broadcast(&Message::Entry { tip, entry }));
@@ -244,11 +240,19 @@ impl Node {
         }
     }
 
+    /// From one pulse to the next, as things stand.
+    pub(super) fn pulse_period(&self) -> Duration {
+        if self.is_idle() { IDLE_SLOWDOWN * self.config.timing.pulse } else { self.config.timing.pulse }
+    }
+
     /// Any sign of trouble brings back every pulse, so a peer that is away or behind is helped as soon as ever.
     fn is_idle(&self) -> bool {
         self.host.wall_clock() < self.quiet_until
             && self.engine.is_some()
             && self.pool.len() == 0
+            && self.questions.is_empty()
+            && self.gap.is_none()
+            && !self.pace.is_spoiled()
             && self.peers.are_all_in_step(self.chain.tip().view)
     }
 

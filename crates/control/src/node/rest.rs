@@ -1,0 +1,44 @@
+//! Far from a close, and while all is well, a control node beats only as often as a sign of life is due.
+//!
+//! The period is worked out anew after every event, so trouble ends a rest at once. A cheater can keep its peers from
+//! resting. That costs them what they spend near a close, and no more.
+
+use super::Node;
+use crate::message::Standing;
+use bulkhead_protocol::timing;
+use std::time::Duration;
+
+impl Node {
+    /// From one beat to the next, as things stand.
+    pub(super) fn beat_period(&self) -> Duration {
+        if self.is_at_rest() { self.resting_period() } else { self.seat.pulse() }
+    }
+
+    pub(super) fn resting_period(&self) -> Duration {
+        timing::HEARTBEAT.max(self.seat.pulse())
+    }
+
+    fn is_at_rest(&self) -> bool {
+        self.seat.host.wall_clock() < self.quiet_until()
+            && self.rejoin.is_caught_up()
+            && !self.has_something_to_repeat()
+            && self.all_serve_and_are_level()
+            && self.own_standings() == self.announced
+    }
+
+    fn has_something_to_repeat(&self) -> bool {
+        self.awaits_approvals()
+            || self.awaits_head_votes()
+            || self.awaits_seeds()
+            || !self.workers.waiting.is_empty()
+    }
+
+    /// An operator that does not serve a shard is catching up or about to move it, and needs fresh standings for both.
+    fn all_serve_and_are_level(&self) -> bool {
+        let is_well = |(theirs, ours): (&Standing, &Standing)| {
+            theirs.unpublished == ours.unpublished && !theirs.serving.contains(&false)
+        };
+        let peers = self.standings.values().map(|(_, standings)| standings);
+        peers.chain([&self.announced]).all(|standings| standings.iter().zip(&self.announced).all(is_well))
+    }
+}
