@@ -29,6 +29,8 @@ class Case:
     margin_ms: int = 250
     # One carrier sends so many of its bids at one moment of the closing rush.
     sheet_bids: int = 0
+    # Nobody bids until shortly before the close.
+    is_idle: bool = False
 
     def option(self, name):
         words = (self.options or "").split()
@@ -69,6 +71,9 @@ def all_cases():
     return cases | {
         "5x-auctions-dead": Case("lane", f"{WINDOW} --cold {FAULTS['dead']}", BURSTS["5x-auctions"]),
         "sheet": Case("lane", WINDOW, sheet_bids=45_000),
+        "600s": Case("lane", "--window 600"),
+        "600s-for-60ms": Case("lane", "--window 600 --for-rtt-ms 60"),
+        "idle": Case("lane", "--window 200", "--bids 5", is_idle=True),
         "flat-out": Case("lane", ""),
         "singly": Case("lane", "--window 200 --singly"),
         "capacity": Case("capacity", WINDOW),

@@ -9,10 +9,12 @@ import subprocess
 import sys
 import time
 from collections import Counter
+from contextlib import nullcontext
 from dataclasses import dataclass
 from datetime import datetime
 from pathlib import Path
 
+import idle
 import rivals
 from cases import FAULTS, WINDOW, Case
 
@@ -55,7 +57,7 @@ def make_workload(case, seed, scratch, extra_traffic):
     rule = "lane" if case.rule == "business/score" else case.rule
     arguments = [*case.traffic.split(), *extra_traffic.split()]
     is_real_time = case.option("--window") == "60"
-    folder = scratch / "-".join([rule, *arguments, str(is_real_time), str(case.sheet_bids)])
+    folder = scratch / "-".join([rule, *arguments, str(is_real_time), str(case.sheet_bids), str(case.is_idle)])
     if not folder.exists():
         if is_real_time:
             arguments += ["--margin-ms", "100"]
@@ -64,6 +66,8 @@ def make_workload(case, seed, scratch, extra_traffic):
             acceptance("realtime.py", folder)
         if case.sheet_bids:
             gather_sheet(folder, case.sheet_bids)
+        if case.is_idle:
+            idle.postpone_bids(folder, window_ms(folder))
     return folder
 
 
@@ -123,7 +127,8 @@ def measure(system, case, seed, scratch, extra_traffic=""):
     out = scratch / "out"
     shutil.rmtree(out, ignore_errors=True)
     command = [system.binaries / "bulkhead-lab", "run", program, workload, "--out", out, *options]
-    execute(command, "the run failed", env=os.environ | {"BULKHEAD_LOG": "info,bulkhead_worker::shard=debug"})
+    with idle.Meter(out) if case.is_idle else nullcontext() as meter:
+        execute(command, "the run failed", env=os.environ | {"BULKHEAD_LOG": "info,bulkhead_worker::shard=debug"})
     report = json.loads((out / "report.json").read_text())
     check(case, options, workload, out, report)
 
@@ -135,6 +140,7 @@ def measure(system, case, seed, scratch, extra_traffic=""):
         "exchanges": report.get("exchanges"),
         "products_m": round(report["and_gates"] / 1e6, 1),
         "cpu_s": round(report["operator_cpu_s"], 1),
+        "idle_cpu_ms": meter.ms_a_second(close_us) if case.is_idle else None,
         "sent_mb": round(report["operator_sent_bytes"] / 1e6),
         "rss_mb": round(report["operator_peak_rss_bytes"] / 1e6),
         "unsaved": report["bids_sent"] - report["bids_saved"],

@@ -21,7 +21,7 @@ from cases import CASES
 from measure import ROOT, STEPS, Refused, System, Unsupported, measure
 
 FIGURES = ["result_ms", *(f"{step}_ms" for step in STEPS), "receipt_ms", "sheet_ms"]
-FIGURES += ["exchanges", "products_m", "cpu_s", "sent_mb", "rss_mb", "unsaved"]
+FIGURES += ["exchanges", "products_m", "cpu_s", "idle_cpu_ms", "sent_mb", "rss_mb", "unsaved"]
 
 
 def matching_cases(pattern):
