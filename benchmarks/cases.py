@@ -43,6 +43,10 @@ def all_cases():
         cases[f"60ms-{fault}"] = Case("lane", f"{APART} {options}")
     # This leader sends its vote but not its block, which may keep the others waiting longer than silence does.
     cases["60ms-mute"] = Case("lane", f"{APART} --fault mute-leader:leader@-1 --fault kill:3")
+    # Two cheaters flood one kind of message in each of seven rounds. What they add is the difference between these.
+    seven_rounds = "--window 20 --rtt-ms 60 --mbit 1000"
+    cases["60ms-7-rounds"] = Case("lane", seven_rounds, "--rounds 7")
+    cases["60ms-7-rounds-overload"] = Case("lane", f"{seven_rounds} --fault overload:0 --fault overload:1", "--rounds 7")
     for burst, traffic in BURSTS.items():
         for fault, options in FAULTS.items():
             cases[f"60ms-{burst}-{fault}"] = Case("lane", f"{APART} --cold {options}", traffic)

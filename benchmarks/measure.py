@@ -165,6 +165,11 @@ def check(case, options, workload, out, report):
         logs = [path.read_text() for path in out.glob("disks/*/control.log")]
         if not any("cheated: stalled the view" in log for log in logs):
             raise Refused("no leader stalled the view that ordered the seals")
+    for option in options:
+        if option.startswith("overload:"):
+            logs = out.glob(f"disks/operator-{option.removeprefix('overload:')}/*.log")
+            if sum("cheated: overloaded its peers" in path.read_text() for path in logs) < 2:
+                raise Refused(f"{option} did not flood from both its control node and a worker")
 
 
 def count_lost(case, workload, agreed):
