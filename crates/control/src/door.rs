@@ -65,7 +65,9 @@ impl Door {
         let listener = host.listen(&config.listen, key).await;
         let listener = listener.map_err(|source| Error::Listen { address: config.listen.clone(), source })?;
         let connect = |greeting: Greeting, limits| {
-            let (mesh, inbox) = Mesh::new(host, key, limits, Some(codec::encode(&greeting)));
+            let (mesh, mut inbox) = Mesh::new(host, key, limits, Some(codec::encode(&greeting)));
+            // An honest peer asks little of a control node, and each vote passes through several tasks that need a core.
+            inbox.cap_peers();
             for peer in seat.peers() {
                 let contact = &config.cluster.operators[peer.index()];
                 mesh.route(peer, &contact.control, &contact.key);

@@ -5,12 +5,15 @@
 //! the next, and whoever has had the least goes first. That needs no list of prices, and so covers work that nobody
 //! thought of. A sender that was idle waits for about one message of each busy sender, however long their queues are.
 //!
+//! A flood still takes all the time that nobody else wants, from the other tasks on that core. Where honest senders
+//! need little, the reader can [cap](FairQueue::cap_senders) every sender as well.
+//!
 //! The queue drops nothing and limits no length. Whoever sends into it gives each sender only so much room.
 
 use crate::Host;
 use bulkhead_primitives::Instant;
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 use tokio::sync::mpsc;
@@ -19,6 +22,9 @@ use tokio::sync::mpsc;
 const CHARGE_MAX: Duration = Duration::from_millis(10);
 /// After this much work the reader lets other tasks run.
 const SLICE: Duration = Duration::from_millis(1);
+/// A sender that is capped has one part in this many of the time, and may save up so much work for a burst.
+const CAP_PARTS: u32 = 8;
+const CAP_BURST: Duration = Duration::from_millis(40);
 
 pub struct FairQueue<Sender, Item> {
     host: Host,
@@ -27,6 +33,9 @@ pub struct FairQueue<Sender, Item> {
     lanes: BTreeMap<Sender, Lane<Item>>,
     /// The senders that wait for a turn: by their virtual time, and then in the order that they came.
     waiting: BTreeMap<(Duration, u64), Sender>,
+    /// The senders that have items and are over the cap, each with the moment at which it no longer is.
+    resting: BTreeSet<(Instant, Sender)>,
+    is_capped: bool,
     tickets_issued: u64,
     /// The virtual time of the latest turn. A sender that was idle starts from here, so it cannot save time up.
     virtual_now: Duration,
@@ -38,6 +47,8 @@ pub struct FairQueue<Sender, Item> {
 struct Lane<Item> {
     items: VecDeque<Item>,
     virtual_time: Duration,
+    /// A token bucket for the cap, kept as the moment at which it will be full again.
+    refilled: Instant,
 }
 
 impl<Sender: Ord + Copy, Item> FairQueue<Sender, Item> {
@@ -49,11 +60,18 @@ impl<Sender: Ord + Copy, Item> FairQueue<Sender, Item> {
             sender_of,
             lanes: BTreeMap::new(),
             waiting: BTreeMap::new(),
+            resting: BTreeSet::new(),
+            is_capped: false,
             tickets_issued: 0,
             virtual_now: Duration::ZERO,
             turn: None,
             worked_since_yield: Duration::ZERO,
         }
+    }
+
+    /// From now on no sender gets more than an eighth of the time for long, even if nobody else waits.
+    pub fn cap_senders(&mut self) {
+        self.is_capped = true;
     }
 
     /// The next item. Cancelling this loses nothing.
@@ -70,9 +88,11 @@ impl<Sender: Ord + Copy, Item> FairQueue<Sender, Item> {
                 if let Some(item) = self.try_recv() {
                     return item;
                 }
-                match self.arrivals.recv().await {
-                    Some(item) => self.enqueue(item),
-                    None => std::future::pending().await,
+                let rested = self.resting.first().map_or(Instant::NEVER, |(until, _)| *until);
+                tokio::select! {
+                    biased;
+                    Some(item) = self.arrivals.recv() => self.enqueue(item),
+                    () = self.host.sleep_until(rested) => {}
                 }
             }
         }
@@ -83,6 +103,12 @@ impl<Sender: Ord + Copy, Item> FairQueue<Sender, Item> {
         for _ in 0..self.arrivals.len() {
             let Ok(item) = self.arrivals.try_recv() else { break };
             self.enqueue(item);
+        }
+        while let Some(&(until, sender)) = self.resting.first()
+            && until <= self.host.now()
+        {
+            self.resting.pop_first();
+            self.schedule(sender);
         }
         self.begin_turn()
     }
@@ -107,23 +133,42 @@ impl<Sender: Ord + Copy, Item> FairQueue<Sender, Item> {
         let worked = self.host.now().since(since);
         self.worked_since_yield += worked;
         lane.virtual_time += worked.min(CHARGE_MAX);
+        if self.is_capped {
+            lane.refilled = lane.refilled.max(since) + CAP_PARTS * worked.min(CHARGE_MAX);
+        }
         if !lane.items.is_empty() {
-            self.tickets_issued += 1;
-            self.waiting.insert((lane.virtual_time, self.tickets_issued), sender);
+            self.schedule(sender);
         }
     }
 
     /// Only between turns.
     fn enqueue(&mut self, item: Item) {
         let sender = (self.sender_of)(&item);
-        let lane =
-            self.lanes.entry(sender).or_insert(Lane { items: VecDeque::new(), virtual_time: Duration::ZERO });
-        if lane.items.is_empty() {
-            lane.virtual_time = lane.virtual_time.max(self.virtual_now);
-            self.tickets_issued += 1;
-            self.waiting.insert((lane.virtual_time, self.tickets_issued), sender);
-        }
+        let lane = self.lanes.entry(sender).or_insert_with(|| Lane {
+            items: VecDeque::new(),
+            virtual_time: Duration::ZERO,
+            refilled: Instant::LONG_AGO,
+        });
         lane.items.push_back(item);
+        if lane.items.len() == 1 {
+            self.schedule(sender);
+        }
+    }
+
+    /// For a sender that has items, and is neither waiting nor resting.
+    fn schedule(&mut self, sender: Sender) {
+        let Some(lane) = self.lanes.get_mut(&sender) else { return };
+        if self.is_capped {
+            let now = self.host.now();
+            let debt = lane.refilled.since(now).saturating_sub(CAP_PARTS * CAP_BURST);
+            if !debt.is_zero() {
+                self.resting.insert((now + debt, sender));
+                return;
+            }
+        }
+        lane.virtual_time = lane.virtual_time.max(self.virtual_now);
+        self.tickets_issued += 1;
+        self.waiting.insert((lane.virtual_time, self.tickets_issued), sender);
     }
 
     fn begin_turn(&mut self) -> Option<Item> {

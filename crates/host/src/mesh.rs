@@ -57,6 +57,11 @@ impl Inbox {
         self.0.try_recv().map(|delivery| (delivery.from, delivery.event))
     }
 
+    /// See [`FairQueue::cap_senders`].
+    pub fn cap_peers(&mut self) {
+        self.0.cap_senders();
+    }
+
     /// See [`FairQueue::end_turn`].
     pub fn end_turn(&mut self) {
         self.0.end_turn();

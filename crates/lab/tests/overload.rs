@@ -73,7 +73,7 @@ fn assert_floods_cost_little(rounds: u64, hop: Duration) {
     assert_eq!(waits.len() as u64, rounds);
 }
 
-/// The first kind: unsigned motions in the log, and forged holds beside a book of phantoms. Among operators that are
+/// The first kind: forged seals in the log, and forged holds beside a book of phantoms. Among operators that are
 /// near, views turn so quickly that the cheaters' blocks come faster than they can be judged.
 #[test]
 fn full_blocks_and_a_flood_of_notes_hold_no_round_up_for_two_seconds() {

@@ -76,3 +76,29 @@ fn a_sender_cannot_save_up_time_by_being_idle() {
         assert!(reader.await[..3].contains(&"steady"));
     });
 }
+
+#[test]
+fn a_capped_sender_leaves_most_of_the_time_free_and_loses_nothing() {
+    Simulation::new(0).run(async |world| {
+        world.machine("a").charge_for_work();
+        let host = world.machine("a").boot();
+        let (sender, arrivals) = mpsc::unbounded_channel();
+        for number in 0..1000 {
+            sender.send(number).unwrap();
+        }
+        let mut queue = FairQueue::new(&host, arrivals, |_| "cheater");
+        queue.cap_senders();
+        let reader = host.spawn(async move {
+            for number in 0..1000 {
+                assert_eq!(queue.recv().await, number);
+                work::charge(Work::Verify, A_MILLISECOND);
+            }
+        });
+        reader.await;
+        assert_eq!(
+            world.elapsed().as_secs(),
+            7,
+            "one second of work, less a burst, at an eighth of the time"
+        );
+    });
+}

@@ -21,9 +21,9 @@ pub fn dearest(insider: &Insider, window: Window, kind: u64) -> Option<Vec<Bytes
     let ledger = insider.ledger.as_ref()?;
     let first_serial = insider.host.wall_clock().unix_micros;
     let mut entry = match kind {
-        0 => unsigned_listing(ledger, Vec::new())?,
+        0 => forged_seal(insider, ledger, window)?,
         1 => forged_epoch(insider, ledger),
-        2 => forged_seal(insider, ledger, window)?,
+        2 => unsigned_listing(ledger, Vec::new())?,
         3 => forged_move(insider, ledger, window)?,
         4 => forged_announcement(insider, ledger)?,
         5 => return restarts(insider, ledger, window),
