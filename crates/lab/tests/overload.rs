@@ -26,6 +26,7 @@ type Waits = Arc<Mutex<BTreeMap<Window, Duration>>>;
 struct Stopwatch {
     waits: Waits,
     rounds: u64,
+    wait_max: Duration,
     /// The first that is not published.
     window: Window,
 }
@@ -40,7 +41,7 @@ impl Meddler for Stopwatch {
             // By the schedule, since a flood must not move a close either.
             let close = deployment.schedule.close_of(self.window, deployment.program.form.stages);
             let wait = insider.host.wall_clock().since(close);
-            assert!(wait < WAIT_MAX, "{} has waited {wait:?} for {}", insider.me, self.window);
+            assert!(wait < self.wait_max, "{} has waited {wait:?} for {}", insider.me, self.window);
             if matches!(feed, Feed::Published(it) if it.head.statement.window == self.window) {
                 let mut waits = self.waits.lock();
                 let longest = waits.entry(self.window).or_default();
@@ -52,7 +53,7 @@ impl Meddler for Stopwatch {
     }
 }
 
-fn assert_floods_cost_little(rounds: u64, hop: Duration) {
+fn assert_floods_cost_little(rounds: u64, hop: Duration, wait_max: Duration) {
     let workload = Arbitrary { rounds, auctions: 3, members: 3, ..Arbitrary::default() };
     let mut scenario = Scenario::calm().deploying(BUDGET, |interface| workload.generate(interface)).unwrap();
     scenario.cheats = CHEATERS.map(|operator| (operator, vec![Cheat::Overload])).into();
@@ -63,7 +64,7 @@ fn assert_floods_cost_little(rounds: u64, hop: Duration) {
     let waits = Waits::default();
     let shared = waits.clone();
     scenario.meddlers.push(Box::new(move || {
-        Box::new(Stopwatch { waits: shared.clone(), rounds, window: Window::first(0) })
+        Box::new(Stopwatch { waits: shared.clone(), rounds, wait_max, window: Window::first(0) })
     }));
 
     let staged = stage(0, scenario, async |_| {}).unwrap();
@@ -73,21 +74,20 @@ fn assert_floods_cost_little(rounds: u64, hop: Duration) {
     assert_eq!(waits.len() as u64, rounds);
 }
 
-/// The first kind: forged seals in the log, and forged holds beside a book of phantoms. Among operators that are
-/// near, views turn so quickly that the cheaters' blocks come faster than they can be judged.
+/// The first kind: entries of a megabyte, and frames that swell when they are decoded.
 #[test]
-fn full_blocks_and_a_flood_of_notes_hold_no_round_up_for_two_seconds() {
-    assert_floods_cost_little(1, Duration::from_millis(1));
+fn a_flood_of_large_frames_leaves_the_control_nodes_most_of_their_time() {
+    assert_floods_cost_little(1, Duration::from_millis(1), Duration::from_millis(300));
 }
 
 #[test]
 #[ignore = "it takes minutes, since seven nodes really do the work"]
-fn nor_does_any_other_kind_among_operators_that_are_near() {
-    assert_floods_cost_little(OVERLOAD_KINDS, Duration::from_millis(1));
+fn no_kind_of_flood_holds_a_round_up_for_two_seconds_among_operators_that_are_near() {
+    assert_floods_cost_little(OVERLOAD_KINDS, Duration::from_millis(1), WAIT_MAX);
 }
 
 #[test]
 #[ignore = "it takes minutes, since seven nodes really do the work"]
 fn nor_among_operators_that_are_far_apart() {
-    assert_floods_cost_little(OVERLOAD_KINDS, Duration::from_millis(30));
+    assert_floods_cost_little(OVERLOAD_KINDS, Duration::from_millis(30), WAIT_MAX);
 }

@@ -81,9 +81,8 @@ fn forged_epoch(insider: &Insider, ledger: &Ledger) -> Entry {
     Entry::Epoch(Unanimous { statement, signatures: vec![ours; ledger.roster().committee().size()] })
 }
 
-/// For the window after this one, which stays open while this one is cleared.
 fn forged_seal(insider: &Insider, ledger: &Ledger, window: Window) -> Option<Entry> {
-    let shard = ledger.deployment(window.deployment)?.after(window).shard(0);
+    let shard = ledger.deployment(window.deployment)?.first_open().shard(0);
     let life = |operator| ledger.life(Scope::of(shard), operator);
     let moves = ledger.deployment(window.deployment)?.moves().count(shard);
     let seal = Seal { shard, life: life(insider.me), moves, book: Extent::of(&[]) };

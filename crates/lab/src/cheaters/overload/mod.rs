@@ -136,8 +136,9 @@ impl Overload {
             }
             return;
         }
-        let kind =
-            (window.round * u64::from(deployment.program.form.stages) + u64::from(window.stage)) % KINDS;
+        let index = window.round * u64::from(deployment.program.form.stages) + u64::from(window.stage);
+        // The last kind has the largest frames. It comes first, so that a short run sees it.
+        let kind = KINDS - 1 - index % KINDS;
         self.reload(insider, window, kind);
     }
 
