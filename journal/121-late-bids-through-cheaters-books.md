@@ -30,3 +30,7 @@ An honest operator that restarts adopts its peers' books, a cheater's among them
 The work on outages ([120](120-an-outage-moves-the-close.md)) could have widened the gap. In a first design, an operator that had seen
 an outage went on taking bids past the close while it waited for the log. The slow honest operator of this attack would then itself have been
 that third book. It now gives no receipts until the log has moved the close.
+
+## Later
+This took for granted that five prompt honest seals reach the log at once. One cheater that stalled the log did without the slow operator.
+See [152](152-a-stalled-log-gives-no-time.md).

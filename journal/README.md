@@ -153,3 +153,7 @@ If you read only five, read 01, 40, 71, 100 and 125.
 | [160](160-a-hash-of-the-circuits.md) | A hash of the circuits |
 | [161](161-a-window-that-is-computed-twice.md) | A window that is computed twice |
 | [162](162-a-windows-failure-is-its-own.md) | A window's failure is its own |
+| [150](150-time-is-shared-by-the-clock.md) | Time is shared by the clock |
+| [151](151-a-price-for-each-entry.md) | A price for each entry |
+| [152](152-a-stalled-log-gives-no-time.md) | A stalled log gives late bids no more time |
+| [153](153-the-simulator-charges-for-work.md) | The simulator charges for work |
