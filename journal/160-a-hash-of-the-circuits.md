@@ -42,7 +42,7 @@ killed in the next computation and come back on the new release, and the motion 
 | how many gates may be pending | 29 of 2,635 | nobody | 0 of 8,587 | nobody |
 | an auction's weight in a batch | 264 of 2,635 | the honest operator | 0 of 8,529 | nobody |
 
-Every real run saved all 1,436 bids and gave the interpreter's results. The control earned its place at once: our first choice, `OVERLAP`, changed no
+These runs are from just before products were given one price. Every real run saved all 1,436 bids and gave the interpreter's results. The control earned its place at once: our first choice, `OVERLAP`, changed no
 circuit of this workload, and would have passed while showing nothing. The script also first killed the four operators one after another, and
 the last of them had time to finish the window.
 

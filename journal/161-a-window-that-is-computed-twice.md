@@ -38,6 +38,9 @@ channel to the clearing became a list that can be read again.
 | dropping frames of another serial | a window that never ends |
 | finished workers starting again | the same |
 
+From seed 3,500,000 on, the simulator moves circuits at random among its other faults. The first 96 of those seeds passed, with 149 moves in 39 of them.
+Only three got as far as putting an output pad on twice, so it is the staged tests that cover that.
+
 ## The ledger of masks
 A mask on two values changes no result, so every simulation now notes what each mask covers (`sharing::mask_ledger`). We started from the attack's own
 probe, and had to change it twice.
