@@ -42,4 +42,6 @@ moves (`ClosesMoved`) with the client's second tally. It added a count in each s
 - Signing only after the peers agree added a tick to each move, and an old test of the wait after a power cut failed by 150 ms. Sending the report between
   ticks won back 100 ms, which was not enough. Only denials have to be fresh, so we deleted that again, and now count agreement from the first heartbeats.
 - Our first test of the wrong clock passed on the old code, so it showed nothing. We now keep the clock wrong for longer, and a planted bug shows that the test can fail.
+- A planted bug, in which an operator signs before its peers can deny, passed every test. Our two cheaters proposed a close a day away, so their reports never
+  agreed with an honest one. They now side with it.
 - One old test demanded a move when three operators paused 0.1 s before the close. Those who have sealed now deny an outage, and the test asks that no bid is lost.

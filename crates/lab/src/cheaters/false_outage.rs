@@ -42,7 +42,13 @@ impl Meddler for FalseOutage {
         };
         let Some(index) = insider.shard_served_on(line) else { return vec![message] };
         let close = heartbeat.close;
-        let lie = OutageReport { shard: window.shard(index), close, proposed: close + DAY };
+        let shard = window.shard(index);
+        // The log takes only reports that agree, so we side with the latest close that anybody has in earnest.
+        let heard =
+            self.heard.get(&shard).into_iter().flat_map(Reports::values).map(|report| report.statement);
+        let earnest = heard.filter(|report| report.close == close && report.proposed != close + DAY);
+        let proposed = earnest.map(|report| report.proposed).max().unwrap_or(close + DAY);
+        let lie = OutageReport { shard, close, proposed };
         let Some(lie) = insider.sign(lie) else { return vec![message] };
         insider.confess("reported an outage that it had not seen");
         let heartbeat = Heartbeat {
