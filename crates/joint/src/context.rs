@@ -113,7 +113,13 @@ impl Context {
         // Each operator starts with its next neighbour, so that nobody is always served last.
         let (earlier, later) =
             (self.peers().filter(|&peer| peer < self.me), self.peers().filter(|&peer| peer > self.me));
-        later.chain(earlier).for_each(|peer| self.sink.send(peer, frame.clone()));
+        for peer in later.chain(earlier) {
+            // A round waits for its vectors, and they fill our link. A proven cheater can ask for them later.
+            let can_wait = matches!(message, Message::Vector { .. }) && self.is_named(peer);
+            if !can_wait {
+                self.sink.send(peer, frame.clone());
+            }
+        }
         let mut peers = self.peers.lock();
         self.peers().for_each(|peer| peers[peer].credit_bytes += frame.len() as u64 + 2 * REQUEST_BYTES);
         frame

@@ -16,7 +16,7 @@
 //!   sent at a limited rate, and prove or answer once for each block that an honest operator wants.
 //!
 //! Being named lowers no threshold. A named operator's word is looked at last, and only if the others' does
-//! not suffice.
+//! not suffice. It has to ask for our vectors, so that a proven cheater takes no bandwidth from those we wait for.
 //!
 //! What was sent is kept for laggards to ask for: a bit for each product and each opened bit. It goes into a
 //! [`Spool`], so beyond that spool's budget memory grows only by some tens of bytes for each block and each vector.
@@ -32,7 +32,6 @@ mod pool;
 mod sent;
 mod stream;
 mod supply;
-mod warmth;
 pub mod wire;
 
 pub use stream::Stream;
@@ -46,13 +45,7 @@ use context::Context;
 use exchange::Exchange;
 use parking_lot::Mutex;
 use pool::Pool;
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering},
-    },
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 use tokio::sync::Notify;
 use wire::{Message, Part, Series, Want};
 
@@ -116,8 +109,6 @@ struct Shared {
     pool: Mutex<Pool>,
     signals: pool::Signals,
     streams: Vec<Channel>,
-    /// Of the gates that are wanted.
-    expected_opened_bytes: AtomicU64,
 }
 
 /// One stream's openings.
@@ -138,7 +129,6 @@ impl Computation {
             pool: Mutex::new(Pool::default()),
             signals: pool::Signals::new(streams),
             streams: (0..streams).map(channel).collect(),
-            expected_opened_bytes: AtomicU64::new(0),
         });
         let workers = host.parallelism().clamp(1, 2 * usize::from(streams));
         let mut tasks: Vec<_> = (0..workers).map(|_| host.spawn_heavy(pool::work(shared.clone()))).collect();
@@ -175,13 +165,6 @@ impl Computation {
     pub fn want(&self, usage: &Usage, streams: u8) {
         let wanted = self.blocks_for(usage, streams);
         self.shared.with_pool(|pool, turn| pool.want(turn, &wanted));
-        self.shared.expected_opened_bytes.store(usage.opened_bits() / 8, Ordering::Relaxed);
-    }
-
-    /// Readies the links for the gates that are wanted, until the streams are handed out or are seconds late.
-    /// Start it [`Network::warm_up_time`] before they are expected. On a fast network it sends nothing.
-    pub async fn keep_links_warm(&self) {
-        warmth::keep_warm(&self.shared).await;
     }
 
     fn blocks_for(&self, usage: &Usage, streams: u8) -> Vec<(Series, u32)> {
@@ -235,7 +218,6 @@ impl Shared {
         }
         match message {
             Message::Hello => self.start_afresh(from),
-            Message::Padding { .. } => {}
             Message::Progress { stream, blocks, vectors } => {
                 for (template, blocks) in blocks {
                     self.with_pool(|pool, turn| {

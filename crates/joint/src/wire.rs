@@ -58,11 +58,6 @@ pub enum Message {
     ProbeVectors {
         stream: u8,
     },
-    /// It keeps a link's congestion window open, and is dropped on arrival.
-    Padding {
-        #[serde(skip)]
-        padding: Bytes,
-    },
 }
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -101,7 +96,6 @@ impl Message {
     pub fn encode(&self, prefix: &[u8]) -> Bytes {
         let bulk = match self {
             Self::Vector { shares: bulk, .. }
-            | Self::Padding { padding: bulk }
             | Self::Block {
                 part: Part::Products { products: bulk } | Part::Claim { products: bulk, .. },
                 ..
@@ -124,11 +118,10 @@ impl Message {
         Ok(message)
     }
 
-    /// The shares, products or padding, if the message has any.
+    /// The shares or products, if the message has any.
     pub fn bulk_mut(&mut self) -> Option<&mut Bytes> {
         match self {
             Self::Vector { shares: bulk, .. }
-            | Self::Padding { padding: bulk }
             | Self::Block {
                 part: Part::Products { products: bulk } | Part::Claim { products: bulk, .. },
                 ..
@@ -142,14 +135,14 @@ impl Message {
         match self {
             Self::Hello | Self::WantVectors { .. } | Self::ProbeVectors { .. } => true,
             Self::Block { part, .. } => matches!(part, Part::Want(_) | Part::Probe(_) | Part::Sent(_)),
-            Self::Progress { .. } | Self::Vector { .. } | Self::Padding { .. } => false,
+            Self::Progress { .. } | Self::Vector { .. } => false,
         }
     }
 
     /// Whether `from` could honestly have sent this: in its own name, and within every limit.
     pub(crate) fn fits(&self, from: OperatorId, shard: Shard, shape: Shape) -> bool {
         match self {
-            Self::Hello | Self::Padding { .. } => true,
+            Self::Hello => true,
             Self::Progress { stream, blocks, .. } => {
                 *stream < shape.streams() && blocks.len() <= Template::all().count()
             }

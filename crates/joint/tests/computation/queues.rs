@@ -6,7 +6,7 @@ use bulkhead_joint::{
     wire::{Message, Part},
 };
 use bulkhead_primitives::{Committee::Seven, Digest};
-use bulkhead_sharing::{GROUP_WORDS, Joint, Usage};
+use bulkhead_sharing::{GROUP_WORDS, Joint};
 use futures::future::join_all;
 use std::{collections::BTreeSet, time::Duration};
 
@@ -70,33 +70,4 @@ fn a_layer_of_many_vectors_takes_one_hop() {
             assert!(took < network.round_trip, "{took:?}");
         });
     }
-}
-
-#[test]
-fn links_are_warmed_only_for_a_large_round_on_a_slow_network_and_not_for_long() {
-    let bytes_to_one_peer = |network, ands, starts_after| {
-        simulate(Seven, 3, |cluster, world| async move {
-            cluster.declare(network);
-            cluster.start([0]);
-            let computation = cluster.operator(0);
-            computation.want(&Usage::of_ands(ands), shape().streams());
-            let start = async {
-                world.sleep(Duration::from_millis(starts_after)).await;
-                cluster.streams(0)
-            };
-            futures::join!(computation.keep_links_warm(), start);
-            let mut bytes = 0;
-            for (_, to, message) in cluster.take_sent() {
-                if let (1, Message::Padding { padding }) = (to, message) {
-                    bytes += padding.len();
-                }
-            }
-            bytes
-        })
-    };
-    let half_a_link = 625_000 - 1;
-    assert_eq!(bytes_to_one_peer(Network::LOCAL, 100_000_000, 900), 0);
-    assert_eq!(bytes_to_one_peer(DISTANT, 100_000, 900), 0);
-    assert_eq!(bytes_to_one_peer(DISTANT, 100_000_000, 900), 5 * half_a_link);
-    assert!(bytes_to_one_peer(DISTANT, 100_000_000, 10_000) <= 15 * half_a_link);
 }

@@ -101,7 +101,6 @@ impl Clearing {
         let support = async {
             futures::join!(
                 shun_the_named(&post.worker, &computation),
-                warm_links(live, &computation, self.network()),
                 self.prepare(&computation, pool::Arrivals { bids: &bids, samples })
             );
             pending().await
@@ -148,26 +147,6 @@ impl Clearing {
         }
         if let Err(panic) = self.host.contain(|host| pool::fill(self, host, computation, arrivals)).await {
             tracing::error!(path = "forecast-panicked", window = %self.live.window, %panic, "preparing no more");
-        }
-    }
-}
-
-/// Warms the links before the close, and again before each close that it is moved to.
-async fn warm_links(live: &Live, computation: &Computation, network: bulkhead_joint::Network) {
-    let worker = &live.post.worker;
-    let warm_up_time = network.warm_up_time();
-    let close_in = |view: &View| view.deployment(live.post.deployment).close_of(live.post.shard(live.window));
-    loop {
-        let close = close_in(&worker.view());
-        let warm = async {
-            worker.host.sleep_until_wall_clock(close - warm_up_time).await;
-            computation.keep_links_warm().await;
-            pending().await
-        };
-        tokio::select! {
-            biased;
-            _ = worker.view.until(|view| close_in(view) != close) => {}
-            never = warm => return never,
         }
     }
 }

@@ -70,6 +70,15 @@ impl Profile {
         }
     }
 
+    /// A link that has moved carries bursts, and the first must not wait for seven doublings of a window. It is
+    /// paced over a round trip: 170 Mbit/s between operators at 60 ms, and 40 to a bidder.
+    fn initial_window_bytes(self) -> u64 {
+        match self {
+            Self::Operator => 1 << 20,
+            Self::Bidder => 256 << 10,
+        }
+    }
+
     fn transport(self, round_trip: Duration) -> Arc<TransportConfig> {
         let window_bytes = self.window_bytes();
         let mut transport = TransportConfig::default();
@@ -82,8 +91,7 @@ impl Profile {
         transport.initial_rtt(round_trip);
         transport.max_idle_timeout(IdleTimeout::try_from(ACKNOWLEDGEMENT_PATIENCE).ok());
         transport.keep_alive_interval(Some(ACKNOWLEDGEMENT_PATIENCE / 3));
-        // A link that has moved carries bursts, and the first must not wait for seven doublings of a window.
-        let initial_window_bytes = window_bytes as u64 / 8;
+        let initial_window_bytes = self.initial_window_bytes();
         if knob("bbr") {
             let mut bbr = quinn::congestion::BbrConfig::default();
             bbr.initial_window(initial_window_bytes);
