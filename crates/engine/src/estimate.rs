@@ -21,6 +21,8 @@ use std::{
 /// Wide gates need a pool for each template, which is worth keeping only if an exchange takes as long as sending
 /// this many bits to each peer. That is about 10 ms at 1 Gbit/s, or 2 ms at 5.
 const WIDE_FROM_BITS: u64 = 800_000;
+/// They are also worth it from this round trip on, however slow the link. Narrow gates take four times the exchanges.
+const WIDE_FROM_MICROS: u32 = 10_000;
 /// A fast link is no reason to go wide: then the processors are the limit, and not the link.
 const FASTEST_MEGABITS: u64 = 2_500;
 /// With wide gates more batches run side by side, so that one's bytes leave while the others wait.
@@ -108,7 +110,7 @@ fn bits_in_flight(compiled: &Compiled, network: Network, megabits: u64) -> u64 {
 pub fn shape(compiled: &Compiled, network: Network) -> Shape {
     let megabits = u64::from(network.megabits_per_second);
     let usable_bits = bits_in_flight(compiled, network, megabits.min(FASTEST_MEGABITS));
-    if usable_bits < WIDE_FROM_BITS {
+    if usable_bits < WIDE_FROM_BITS && network.round_trip_micros < WIDE_FROM_MICROS {
         // An AND takes one bit for its triple, and two to use it.
         return Shape::narrow(
             bits_in_flight(compiled, network, megabits) / (3 * u64::from(Layout::STANDARD.streams())),

@@ -148,10 +148,6 @@ impl Pool {
         !self.evaluating && self.supplies.values().all(|supply| supply.in_the_making.is_empty())
     }
 
-    pub fn is_evaluating(&self) -> bool {
-        self.evaluating
-    }
-
     /// Returns false if it had begun before.
     pub fn begin_evaluation(&mut self, turn: Turn) -> bool {
         let first = !std::mem::replace(&mut self.evaluating, true);
