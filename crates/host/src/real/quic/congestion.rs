@@ -1,88 +1,128 @@
-//! Cubic, for a path on which a lost packet need not mean congestion.
+//! Congestion control for bursts, on a path where a lost packet need not mean congestion.
 //!
 //! Cubic takes every loss for a full queue. At 60 ms, with one packet in a thousand lost, that leaves a link about
 //! 7 Mbit/s. A queue that does overflow loses far more than that. So, as BBR does from its second version on, we heed
 //! losses only when they pass a threshold within one round trip.
+//!
+//! A link is idle for minutes and then busy for a second, so it cannot take seconds to win its window back. The window
+//! therefore grows by a share of itself in each round trip, as in Scalable TCP (Kelly, 2003).
 
-use quinn::congestion::{Controller, ControllerFactory, CubicConfig};
+use quinn::congestion::{Controller, ControllerFactory};
 use quinn_proto::RttEstimator;
 use std::{any::Any, sync::Arc, time::Instant};
 
 /// Losses of more than one part in so many are congestion.
 const TOLERATED_LOSS_PARTS: u64 = 16;
-/// Fewer packets than this say nothing about a share.
-const TOLERATED_PACKETS: u64 = 8;
-const PACKET_BYTES: u64 = 1200;
+/// So few packets say nothing about a share. It is also the least window.
+const FEW_PACKETS_BYTES: u64 = 8 * 1500;
+/// In a round trip that uses the window, it grows by one part in so many.
+const GROWTH_PARTS: u64 = 8;
+/// What is left of the window after congestion, as in Cubic.
+const BACKOFF_PERCENT: u64 = 70;
 
-pub struct LossTolerantCubic {
-    pub initial_window_bytes: u64,
+#[derive(Clone, Copy)]
+pub struct WindowBounds {
+    pub initial_bytes: u64,
+    pub bytes_max: u64,
 }
 
-impl ControllerFactory for LossTolerantCubic {
-    fn build(self: Arc<Self>, now: Instant, mtu: u16) -> Box<dyn Controller> {
-        let mut config = CubicConfig::default();
-        config.initial_window(self.initial_window_bytes);
-        let cubic = Arc::new(config).build(now, mtu);
-        Box::new(Filter { cubic, round: Round::starting(now) })
+impl ControllerFactory for WindowBounds {
+    fn build(self: Arc<Self>, now: Instant, _mtu: u16) -> Box<dyn Controller> {
+        Box::new(Window::new(*self, now))
     }
 }
 
-/// What has become of the packets of one round trip.
-#[derive(Clone, Copy)]
-struct Round {
-    began: Instant,
+#[derive(Clone)]
+struct Window {
+    bounds: WindowBounds,
+    bytes: u64,
+    /// Packets that were sent before the last backoff say nothing about the window since. Until the first, the window
+    /// doubles in each round trip.
+    backed_off: Option<Instant>,
+    /// What has become of the packets of this round trip.
+    round_began: Instant,
     acknowledged_bytes: u64,
     lost_bytes: u64,
 }
 
-impl Round {
-    fn starting(now: Instant) -> Self {
-        Self { began: now, acknowledged_bytes: 0, lost_bytes: 0 }
-    }
-
-    fn is_congested(&self) -> bool {
-        self.lost_bytes > TOLERATED_PACKETS * PACKET_BYTES
-            && self.lost_bytes * TOLERATED_LOSS_PARTS > self.acknowledged_bytes + self.lost_bytes
-    }
-}
-
-struct Filter {
-    cubic: Box<dyn Controller>,
-    round: Round,
-}
-
-impl Controller for Filter {
-    fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, app_limited: bool, rtt: &RttEstimator) {
-        if sent > self.round.began {
-            self.round = Round::starting(now);
+impl Window {
+    fn new(bounds: WindowBounds, now: Instant) -> Self {
+        Self {
+            bounds,
+            bytes: bounds.initial_bytes,
+            backed_off: None,
+            round_began: now,
+            acknowledged_bytes: 0,
+            lost_bytes: 0,
         }
-        self.round.acknowledged_bytes += bytes;
-        self.cubic.on_ack(now, sent, bytes, app_limited, rtt);
+    }
+
+    /// Whether a packet was sent under the present window. If so, it may be the first of a new round trip.
+    fn counts(&mut self, now: Instant, sent: Instant) -> bool {
+        if self.backed_off.is_some_and(|backed_off| sent <= backed_off) {
+            return false;
+        }
+        if sent > self.round_began {
+            self.round_began = now;
+            self.acknowledged_bytes = 0;
+            self.lost_bytes = 0;
+        }
+        true
+    }
+
+    fn acknowledge(&mut self, now: Instant, sent: Instant, bytes: u64, is_window_used: bool) {
+        if !self.counts(now, sent) {
+            return;
+        }
+        self.acknowledged_bytes += bytes;
+        if is_window_used {
+            let growth_bytes = if self.backed_off.is_none() { bytes } else { bytes / GROWTH_PARTS };
+            self.bytes = self.bounds.bytes_max.min(self.bytes + growth_bytes);
+        }
+    }
+
+    /// A round trip's packets are judged as they are reported, so the share is taken of at least half a window.
+    /// Otherwise a few losses at its start, or in a short burst, would pass for a large share.
+    fn has_lost_too_much(&self) -> bool {
+        let sent_bytes = (self.acknowledged_bytes + self.lost_bytes).max(self.bytes / 2);
+        self.lost_bytes > FEW_PACKETS_BYTES.max(sent_bytes / TOLERATED_LOSS_PARTS)
+    }
+}
+
+impl Controller for Window {
+    fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, app_limited: bool, _: &RttEstimator) {
+        self.acknowledge(now, sent, bytes, !app_limited);
     }
 
     fn on_congestion_event(&mut self, now: Instant, sent: Instant, is_persistent: bool, lost_bytes: u64) {
-        self.round.lost_bytes += lost_bytes;
+        if !self.counts(now, sent) {
+            return;
+        }
+        self.lost_bytes += lost_bytes;
         // A router's explicit notification (ECN) comes with no loss, and is never chance.
         let is_notified = lost_bytes == 0;
-        if is_persistent || is_notified || self.round.is_congested() {
-            self.cubic.on_congestion_event(now, sent, is_persistent, lost_bytes);
+        if is_persistent {
+            // Nothing got through for several round trips. The path may be another one now, so we start again.
+            self.bytes = FEW_PACKETS_BYTES;
+            self.backed_off = None;
+        } else if is_notified || self.has_lost_too_much() {
+            self.bytes = FEW_PACKETS_BYTES.max(self.bytes * BACKOFF_PERCENT / 100);
+            self.backed_off = Some(now);
         }
     }
 
-    fn on_mtu_update(&mut self, mtu: u16) {
-        self.cubic.on_mtu_update(mtu);
-    }
+    fn on_mtu_update(&mut self, _: u16) {}
 
     fn window(&self) -> u64 {
-        self.cubic.window()
+        self.bytes
     }
 
     fn initial_window(&self) -> u64 {
-        self.cubic.initial_window()
+        self.bounds.initial_bytes
     }
 
     fn clone_box(&self) -> Box<dyn Controller> {
-        Box::new(Self { cubic: self.cubic.clone_box(), round: self.round })
+        Box::new(self.clone())
     }
 
     fn into_any(self: Box<Self>) -> Box<dyn Any> {
@@ -95,24 +135,58 @@ mod tests {
     use super::*;
     use std::time::Duration;
 
-    const WINDOW_BYTES: u64 = 1 << 20;
+    const BOUNDS: WindowBounds = WindowBounds { initial_bytes: 1 << 20, bytes_max: 8 << 20 };
+    const PACKET_BYTES: u64 = 1400;
+    const ROUND_TRIP: Duration = Duration::from_millis(60);
 
-    /// The window after a round trip in which so many packets of a thousand were lost.
-    fn window_after(lost_packets: u64) -> u64 {
-        let start = Instant::now();
-        let cubic = CubicConfig::default().initial_window(WINDOW_BYTES).clone();
-        let round =
-            Round { acknowledged_bytes: (1000 - lost_packets) * PACKET_BYTES, ..Round::starting(start) };
-        let mut filter = Filter { cubic: Arc::new(cubic).build(start, 1200), round };
-        for _ in 0..lost_packets {
-            filter.on_congestion_event(start + Duration::from_millis(60), start, false, PACKET_BYTES);
+    struct Sender {
+        window: Window,
+        now: Instant,
+    }
+
+    impl Sender {
+        fn new() -> Self {
+            let now = Instant::now();
+            Self { window: Window::new(BOUNDS, now), now }
         }
-        filter.window()
+
+        /// Sends a whole window, and loses the packets whose numbers are picked. Gives how many there were.
+        fn send_round(&mut self, is_lost: impl Fn(u64) -> bool) -> u64 {
+            let sent = self.now + Duration::from_millis(1);
+            self.now = sent + ROUND_TRIP;
+            let packets = self.window.bytes / PACKET_BYTES;
+            for number in 0..packets {
+                if is_lost(number) {
+                    self.window.on_congestion_event(self.now, sent, false, PACKET_BYTES);
+                } else {
+                    self.window.acknowledge(self.now, sent, PACKET_BYTES, true);
+                }
+            }
+            packets
+        }
     }
 
     #[test]
-    fn stray_losses_leave_the_window_alone_and_an_overflowing_queue_shrinks_it() {
-        assert_eq!(window_after(30), WINDOW_BYTES);
-        assert!(window_after(100) < WINDOW_BYTES);
+    fn stray_losses_do_not_keep_the_window_from_opening() {
+        let mut sender = Sender::new();
+        for _ in 0..10 {
+            sender.send_round(|number| number % 40 == 0);
+        }
+        assert_eq!(sender.window.bytes, BOUNDS.bytes_max);
+    }
+
+    #[test]
+    fn the_window_settles_at_what_a_bottleneck_holds_and_opens_again_within_a_second() {
+        const HELD_PACKETS: u64 = 200;
+        let mut sender = Sender::new();
+        for round in 0..100 {
+            let packets = sender.send_round(|number| number >= HELD_PACKETS);
+            let is_near = (HELD_PACKETS * 7 / 10..HELD_PACKETS * 13 / 10).contains(&packets);
+            assert!(is_near || round < 10, "{packets} packets in round {round}");
+        }
+        for _ in 0..16 {
+            sender.send_round(|_| false);
+        }
+        assert!(sender.window.bytes > 4 * HELD_PACKETS * PACKET_BYTES);
     }
 }

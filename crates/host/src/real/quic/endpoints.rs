@@ -15,10 +15,11 @@ use std::{
     collections::BTreeMap,
     io,
     net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket},
-    sync::Arc,
+    sync::{Arc, OnceLock},
     time::Duration,
 };
 use tokio::{
+    runtime,
     sync::{Semaphore, mpsc},
     task::JoinSet,
 };
@@ -40,8 +41,22 @@ fn bind(address: SocketAddr, server: Option<ServerConfig>) -> io::Result<Endpoin
     let socket = UdpSocket::bind(address)?;
     let buffer = if super::knob("small-buffer") { 212_992 } else { SOCKET_BUFFER_BYTES };
     SockRef::from(&socket).set_recv_buffer_size(buffer)?;
-    SockRef::from(&socket).set_send_buffer_size(buffer)?;
+    SockRef::from(&socket).set_send_buffer_size(if super::knob("small-send") {
+        212_992
+    } else {
+        SOCKET_BUFFER_BYTES
+    })?;
+    let _inside = if super::knob("no-thread") { None } else { Some(receiving_thread()?.enter()) };
     Endpoint::new(EndpointConfig::default(), server, socket, Arc::new(TokioRuntime))
+}
+
+/// A thread that only takes packets out of the sockets, and hands them to their connections' tasks. Linux's usual
+/// buffer holds 3 ms of a layer, which is less than a light thread may be busy for.
+fn receiving_thread() -> io::Result<&'static runtime::Runtime> {
+    static THREAD: OnceLock<io::Result<runtime::Runtime>> = OnceLock::new();
+    let start =
+        || runtime::Builder::new_multi_thread().worker_threads(1).thread_name("udp").enable_all().build();
+    THREAD.get_or_init(start).as_ref().map_err(|error| io::Error::from(error.kind()))
 }
 
 /// A process's sockets for calling, one for each version of IP. Each is made when it is first needed.

@@ -98,8 +98,9 @@ impl Profile {
             transport.congestion_controller_factory(Arc::new(bbr));
             return Arc::new(transport);
         }
-        transport
-            .congestion_controller_factory(Arc::new(congestion::LossTolerantCubic { initial_window_bytes }));
+        let bounds =
+            congestion::WindowBounds { initial_bytes: initial_window_bytes, bytes_max: window_bytes as u64 };
+        transport.congestion_controller_factory(Arc::new(bounds));
         Arc::new(transport)
     }
 }
