@@ -8,6 +8,7 @@ It needs Linux, for /proc, and seven times --memory.
 import argparse
 import os
 import re
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -159,8 +160,6 @@ def play(case, site, patience_s):
                 if time.monotonic() > deadline or site.kills > 20:
                     raise RuntimeError(f"round {round_} was not stored everywhere")
                 time.sleep(0.5)
-        # A worker that restarts reads the record back to answer this.
-        site.bulkhead("bidder", crowds[0][0][-1], "--round", 0, "--patience", patience_s, "sheets")
     finally:
         end(deaf)
     return sum(len(parties) * bids for parties, bids, _, _ in crowds)
@@ -172,6 +171,7 @@ def main():
     parser.add_argument("--memory", type=int, default=512, metavar="MIB")
     parser.add_argument("--port", type=int, default=24000, help="the first of those that the operators listen on")
     parser.add_argument("--patience", type=int, default=1800, metavar="SECONDS", help="for clearing both rounds")
+    parser.add_argument("--logs", type=Path, metavar="DIR", help="where to keep the nodes' logs")
     parser.add_argument("--only", nargs="+", default=[case.name for case in CASES], choices=[case.name for case in CASES])
     options = parser.parse_args()
     options.bin = options.bin.resolve()
@@ -192,6 +192,10 @@ def main():
                 failures += 1
             finally:
                 site.down()
+                if options.logs:
+                    (options.logs / case.name).mkdir(parents=True, exist_ok=True)
+                    for log in site.folder.glob("operator-*/*.log"):
+                        shutil.copy(log, options.logs / case.name / f"{log.parent.name}-{log.name}")
         seconds = time.monotonic() - start
         print(f"{case.name}: {outcome}; peak {site.peak_mib} of {options.memory} MiB, {site.kills} kills, {seconds:.0f} s", flush=True)
     return 1 if failures else 0

@@ -13,6 +13,9 @@ use std::{
     time::Duration,
 };
 
+/// What a worker takes whatever its limits: the program, its threads' heaps, and what is in flight between operators.
+pub const FIXED_BYTES: u64 = 192 << 20;
+
 /// A sheet's entries in the index and the books stay in memory, for each of the seven operators that its party may
 /// have sent other sheets, and in both open rounds. At about 250 bytes each, they then take three tenths of this.
 const MEMORY_A_SHEET_BYTES: u64 = 12 << 10;
@@ -54,7 +57,8 @@ pub fn capacity(form: &Form, memory_bytes: u64, auction_budget_bytes: u64) -> Ca
     let bid_bytes = MEMORY_A_BID_BYTES + form.inputs.iter().map(field_bytes).max().unwrap_or(0);
     // All stages of a round are open together.
     let stages_with_bids: BTreeSet<_> = form.inputs.iter().map(|input| input.stage).collect();
-    let window_bytes = memory_bytes / stages_with_bids.len().max(1) as u64;
+    let divisible_bytes = memory_bytes.saturating_sub(FIXED_BYTES).max(memory_bytes / 4);
+    let window_bytes = divisible_bytes / stages_with_bids.len().max(1) as u64;
     Capacity {
         bids: window_bytes / bid_bytes,
         sheets: window_bytes / MEMORY_A_SHEET_BYTES,

@@ -16,6 +16,9 @@ use tokio::sync::Notify;
 /// What a queued frame costs beyond its bytes, so that empty ones are limited too.
 pub(crate) const FRAME_OVERHEAD_BYTES: usize = 32;
 
+/// A write that waits holds up to so much once more as plaintext, and once as ciphertext.
+const WRITE_BUFFER_BYTES: usize = 256 << 10;
+
 /// The sending end of a link. Clones share one queue.
 #[derive(Clone)]
 pub struct Sender(Arc<Outbox>);
@@ -216,8 +219,9 @@ impl Sender {
                 return Ok(());
             }
             let bytes: usize = frames.iter().map(Bytes::len).sum();
+            let buffers = self.charge(2 * bytes.min(WRITE_BUFFER_BYTES));
             writer.write(frames).await?;
-            drop(charge);
+            drop((charge, buffers));
             host.shared.sent_bytes.fetch_add(bytes as u64, Ordering::Relaxed);
             let spacing = self.0.queue.lock().spacing;
             if !spacing.is_zero() {

@@ -1,4 +1,4 @@
-//! How a worker divides its memory.
+//! How a worker divides what [`FIXED_BYTES`] leave of its memory.
 //!
 //! Each use has a part of its own, and when that is full it costs time: bytes go to a scratch file, a party that does
 //! not read loses its links, or fewer batches run at once. None of it changes what is sent to another operator, and
@@ -7,7 +7,7 @@
 //! | use | part | shared by |
 //! | --- | --- | --- |
 //! | sheets, records, and what is kept for laggards | 1/8 | all shards and windows |
-//! | bidders' links | 1/16, and as much again for their buffers | all bidders |
+//! | bidders' links | 1/16 | all bidders |
 //! | the QUIC connections of busy bidders | 1/32. Any more stay on TCP | all bidders |
 //! | sheets that wait for their check | 1/32, and one request for each party | all bidders |
 //! | bids as shares | 1/16 | each open window |
@@ -17,12 +17,11 @@
 //! The last three are parts of what one shard has. The rest is for the sheets' index and the results, which the
 //! deployment's capacity bounds (`bulkhead_deployment::sizing`).
 
+use bulkhead_deployment::sizing::FIXED_BYTES;
 use bulkhead_host::{LinkBudget, SpoolBudget};
 use std::sync::Arc;
 use tokio::sync::Semaphore;
 
-/// About what a worker takes before it has anything to do.
-const IDLE_BYTES: u64 = 32 << 20;
 /// Less would not hold one request and one page of results, and then nobody could be served.
 const LINK_BYTES_MIN: usize = 16 << 20;
 
@@ -39,9 +38,10 @@ pub struct Budgets {
 
 impl Budgets {
     pub fn new(memory_bytes: u64) -> Self {
+        let memory_bytes = memory_bytes.saturating_sub(FIXED_BYTES);
         let addressable_bytes = usize::try_from(memory_bytes).unwrap_or(usize::MAX);
         Self {
-            spools: SpoolBudget::new(memory_bytes.saturating_sub(IDLE_BYTES) / 8),
+            spools: SpoolBudget::new(memory_bytes / 8),
             bidder_links: LinkBudget::new(LINK_BYTES_MIN.max(addressable_bytes / 16)),
             unchecked_sheets: Arc::new(Semaphore::new(addressable_bytes / 32)),
         }

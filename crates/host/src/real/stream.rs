@@ -36,6 +36,9 @@ const PIECE_BYTES: usize = 256 << 10;
 /// Smaller pieces of plaintext are gathered, so that they share TLS records.
 const RECORD_BYTES: usize = 16 << 10;
 
+/// The memory that a frame of a few bytes takes while it waits.
+const SMALL_FRAME_BYTES: usize = 64;
+
 thread_local! {
     static CIPHERTEXT: RefCell<Vec<u8>> = RefCell::new(vec![0; PIECE_BYTES]);
 }
@@ -205,8 +208,10 @@ impl Inward {
 
 impl Reader for Inward {
     fn buffered_bytes(&self) -> usize {
-        // Whole frames are left out. They came with one read, and are given out before the next.
-        self.frames.current.as_ref().map_or(0, |(_, length)| *length) + self.frames.undecided.len()
+        let Frames { whole, current, undecided } = &self.frames;
+        // One read can bring tens of thousands of tiny frames, each of which takes far more than its bytes.
+        let whole_bytes = if whole.is_empty() { 0 } else { whole.capacity() * SMALL_FRAME_BYTES };
+        whole_bytes + current.as_ref().map_or(0, |(_, length)| *length) + undecided.len()
     }
 
     fn recognise(&self, peer: &PublicKey, kind: LinkKind) {
