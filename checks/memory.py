@@ -171,6 +171,7 @@ def main():
     parser.add_argument("--memory", type=int, default=512, metavar="MIB")
     parser.add_argument("--port", type=int, default=24000, help="the first of those that the operators listen on")
     parser.add_argument("--patience", type=int, default=1800, metavar="SECONDS", help="for clearing both rounds")
+    parser.add_argument("--auctions", type=int, metavar="N", help="list no more, which is quicker; the other bids become amendments")
     parser.add_argument("--logs", type=Path, metavar="DIR", help="where to keep the nodes' logs")
     parser.add_argument("--only", nargs="+", default=[case.name for case in CASES], choices=[case.name for case in CASES])
     options = parser.parse_args()
@@ -180,6 +181,7 @@ def main():
     for case in CASES:
         if case.name not in options.only:
             continue
+        case.auctions = min(case.auctions, options.auctions or case.auctions)
         with tempfile.TemporaryDirectory() as folder:
             site = Site(Path(folder), options)
             start = time.monotonic()

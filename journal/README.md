@@ -157,3 +157,5 @@ If you read only five, read 01, 40, 71, 100 and 125.
 | [151](151-a-price-for-each-entry.md) | A price for each entry |
 | [152](152-a-stalled-log-gives-no-time.md) | A stalled log gives late bids no more time |
 | [153](153-the-simulator-charges-for-work.md) | The simulator charges for work |
+| [165](165-a-quota-of-ones-own.md) | A quota of one's own |
+| [166](166-memory-is-a-ceiling.md) | Memory is a ceiling |
