@@ -35,7 +35,7 @@ PATIENCE_S = 120
 # Each edit is a file under crates/, some text that is in it, and what takes its place.
 RETUNINGS = {
     "price": ("engine/src/estimate.rs", "= 3 * Shape::OPENED_BIT / 2;", "= Shape::OPENED_BIT / 8;"),
-    "heats": ("engine/src/machine/tournament/stages.rs", "WHEN_WIDE: u64 = 48;", "WHEN_WIDE: u64 = 24;"),
+    "heats": ("engine/src/machine/tournament/stages.rs", "WHEN_WIDE: u64 = 48;", "WHEN_WIDE: u64 = 0;"),
     "pending": ("circuit/src/schedule.rs", "PENDING_GATES: usize = 1 << 18;", "PENDING_GATES: usize = 1 << 9;"),
     "weight": ("worker/src/shard/table.rs", "AUCTION_WEIGHT: usize = 2;", "AUCTION_WEIGHT: usize = 200;"),
 }

@@ -37,13 +37,14 @@ killed in the next computation and come back on the new release, and the motion 
 
 | one line | control: masks on two values | named | real run | named |
 | --- | --- | --- | --- | --- |
-| the price of a prepared product | 88 of 2,635 | nobody | 0 of 8,515 | nobody |
-| the gates that a tournament may spend on a bid | 192 of 2,635 | the honest operator | 0 of 8,778 | nobody |
-| how many gates may be pending | 29 of 2,635 | nobody | 0 of 8,587 | nobody |
-| an auction's weight in a batch | 264 of 2,635 | the honest operator | 0 of 8,529 | nobody |
+| the price of a product | 74 of 2,592 | nobody | 0 of 8,338 | nobody |
+| the gates that a tournament may spend on a bid | 192 of 2,592 | the honest operator | 0 of 9,416 | nobody |
+| how many gates may be pending | 34 of 2,592 | nobody | 0 of 8,224 | nobody |
+| an auction's weight in a batch | 260 of 2,592 | the honest operator | 0 of 8,242 | nobody |
 
-These runs are from just before products were given one price. Every real run saved all 1,436 bids and gave the interpreter's results. The control earned its place at once: our first choice, `OVERLAP`, changed no
-circuit of this workload, and would have passed while showing nothing. The script also first killed the four operators one after another, and
+Every real run saved all 1,436 bids and gave the interpreter's results. The control earned its place at once: our first choice, `OVERLAP`, changed no
+circuit of this workload, and would have passed while showing nothing. Halving the tournament's gates stopped mattering too, once products had one price, so
+that release now allows none. The script also first killed the four operators one after another, and
 the last of them had time to finish the window.
 
 ## What is left to people
