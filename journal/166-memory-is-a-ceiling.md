@@ -50,6 +50,9 @@ The other cases, with 2,000 auctions. No worker was killed in any. Two were stop
 | `market`, with two operators dead | 339 MiB | One round stored, and the second in its last stream |
 | `netting` | 325 MiB | The first round in its third stream of four |
 
+With 150 auctions, so that most of its bids are amendments, `netting` passed: both rounds in 72 s, at 291 MiB. So did `market` with 40: 109 s, at 305 MiB.
+The case with all bids in one auction was last run on the version before, and did not finish there.
+
 ## What is left
 
 In one of those runs the operators took 39 s after the close to fetch and check each other's sheets. That costs no bid, but it is a wait that bidders can cause.
