@@ -51,7 +51,7 @@ The other cases, with 2,000 auctions. No worker was killed in any. Two were stop
 | `netting` | 325 MiB | The first round in its third stream of four |
 
 With 150 auctions, so that most of its bids are amendments, `netting` passed: both rounds in 72 s, at 291 MiB. So did `market` with 40: 109 s, at 305 MiB.
-The case with all bids in one auction was last run on the version before, and did not finish there.
+With all bids in one auction, and each operator sent other sheets, it passed in 85 s, at 346 MiB.
 
 ## What is left
 
