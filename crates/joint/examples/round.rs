@@ -103,19 +103,22 @@ impl Operator {
     }
 
     fn begin(&self, roster: &Roster, shape: Shape, network: Network, round: u64) -> Arc<Computation> {
+        let window = Window { round, ..Window::first(0) };
         let config = Config {
             host: self.host.clone(),
             roster: roster.clone(),
             key: self.key.clone(),
             seeds: self.seeds.clone(),
-            shard: Window { round, ..Window::first(0) }.shard(0),
+            shard: window.shard(0),
             serial: Default::default(),
             shape,
+            cursor: bulkhead_sharing::StockCursor::founding(window),
+            products_max: u64::MAX,
             network,
             prefix: Bytes::copy_from_slice(&round.to_le_bytes()),
             spool: bulkhead_host::Spool::in_memory(),
         };
-        let computation = Arc::new(Computation::start(config, Outlet(self.mesh.clone())));
+        let computation = Arc::new(Computation::start(config, None, Outlet(self.mesh.clone())));
         *self.current.write() = Some((round, computation.clone()));
         computation
     }

@@ -7,7 +7,7 @@ use crate::{
 };
 use bulkhead_host::{DiskError, Host, Spool};
 use bulkhead_primitives::{Committee, Instant, OperatorId, Roster, SecretKey, Shard, Signed, Statement};
-use bulkhead_sharing::{BlockName, CircuitsSerial, Evidence, Seeds, Shape, triples::Block};
+use bulkhead_sharing::{CircuitsSerial, Evidence, Positions, Seeds, Shape, StockName, triples::Block};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use std::sync::Arc;
@@ -26,6 +26,10 @@ pub struct Context {
     pub shard: Shard,
     pub serial: CircuitsSerial,
     pub shape: Shape,
+    pub stock: StockName,
+    /// Where this window starts in the stock.
+    pub start: Positions,
+    pub products_max: u64,
     pub network: Network,
     pub spool: Spool,
     key: SecretKey,
@@ -46,10 +50,23 @@ struct Peer {
 }
 
 impl Context {
-    pub fn new(
-        Config { host, roster, key, seeds, shard, serial, shape, network, prefix, spool }: Config,
-        sink: Arc<dyn Sink>,
-    ) -> Self {
+    pub fn new(config: Config, sink: Arc<dyn Sink>) -> Self {
+        let Config {
+            host,
+            roster,
+            key,
+            seeds,
+            shard,
+            serial,
+            shape,
+            cursor,
+            products_max,
+            network,
+            prefix,
+            spool,
+        } = config;
+        let stock =
+            StockName { founder: cursor.founder.shard(shard.index), epoch: seeds.epoch(), serial, shape };
         let (committee, me) = (roster.committee(), seeds.operator());
         assert!(
             seeds.committee() == committee && roster.key(me) == Some(key.public()),
@@ -64,6 +81,9 @@ impl Context {
             shard,
             serial,
             shape,
+            stock,
+            start: cursor.positions,
+            products_max,
             network,
             key,
             prefix,
@@ -83,16 +103,7 @@ impl Context {
     }
 
     pub fn block(&self, series: Series, index: u32) -> Block {
-        let name = BlockName::new(
-            self.shard,
-            self.seeds.epoch(),
-            self.serial,
-            self.shape,
-            series.stream,
-            series.template,
-            index,
-        );
-        Block::new(&self.seeds, name)
+        Block::new(&self.seeds, self.stock.block(series.stream, series.template, index))
     }
 
     pub fn sign<T: Statement>(&self, statement: T) -> Signed<T> {

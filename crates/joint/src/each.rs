@@ -2,7 +2,7 @@ use bulkhead_primitives::{Committee, OperatorId};
 use std::ops::{Index, IndexMut};
 
 /// One value for each operator.
-#[derive(Default)]
+#[derive(Default, Clone)]
 pub struct Each<T>([T; Committee::Seven.size()]);
 
 impl<T> Index<OperatorId> for Each<T> {

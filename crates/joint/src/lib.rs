@@ -15,6 +15,9 @@
 //!   the declared link holds in flight. It can make us resend what we
 //!   sent at a limited rate, and prove or answer once for each block that an honest operator wants.
 //!
+//! A window takes its products from a [stock](bulkhead_sharing::StockName) that earlier windows may have drawn on, and
+//! their [`Leftovers`] save making its blocks again. Nothing else passes from one computation to the next.
+//!
 //! Being named lowers no threshold. A named operator's word is looked at last, and only if the others' does
 //! not suffice. It has to ask for our vectors, so that a proven cheater takes no bandwidth from those we wait for.
 //!
@@ -26,6 +29,7 @@ mod context;
 mod each;
 mod exchange;
 mod jobs;
+mod leftovers;
 mod making;
 mod overdue;
 mod pool;
@@ -34,12 +38,13 @@ mod stream;
 mod supply;
 pub mod wire;
 
+pub use leftovers::Leftovers;
 pub use stream::Stream;
 pub use wire::MAX_FRAME_BYTES;
 
 use bulkhead_host::{Host, Spool, Task};
-use bulkhead_primitives::{Digest, OperatorId, Roster, SecretKey, Shard};
-use bulkhead_sharing::{CarryPads, CircuitsSerial, Evidence, PadBook, Seeds, Shape, Usage};
+use bulkhead_primitives::{Digest, OperatorId, Roster, SecretKey, Shard, Window};
+use bulkhead_sharing::{CarryPads, CircuitsSerial, Evidence, PadBook, Seeds, Shape, StockCursor, Usage};
 use bytes::Bytes;
 use context::Context;
 use exchange::Exchange;
@@ -62,6 +67,11 @@ pub struct Config {
     /// The caller runs these very circuits, and delivers only frames that were sent under this serial.
     pub serial: CircuitsSerial,
     pub shape: Shape,
+    /// The caller delivers only frames that were sent for this stock. It may prepare on a guess, but evaluates only
+    /// once the log has made the cursor final.
+    pub cursor: StockCursor,
+    /// Until the streams are handed out we hold no more than this, whatever we want and whatever the peers make.
+    pub products_max: u64,
     pub network: Network,
     /// Goes in front of every frame, so that the caller can route frames without copying them.
     pub prefix: Bytes,
@@ -120,13 +130,16 @@ struct Channel {
 
 impl Computation {
     /// Frames that were sent to us before this call need not be kept: they are asked for again.
-    pub fn start(config: Config, sink: impl Sink) -> Self {
+    ///
+    /// Leftovers of any other stock are ignored.
+    pub fn start(config: Config, leftovers: Option<Leftovers>, sink: impl Sink) -> Self {
         let (host, streams) = (config.host.clone(), config.shape.streams());
         let channel =
             |stream| Channel { exchange: Mutex::new(Exchange::new(stream)), arrived: Notify::new() };
+        let context = Context::new(config, Arc::new(sink));
         let shared = Arc::new(Shared {
-            context: Context::new(config, Arc::new(sink)),
-            pool: Mutex::new(Pool::default()),
+            pool: Mutex::new(Pool::new(&context, leftovers)),
+            context,
             signals: pool::Signals::new(streams),
             streams: (0..streams).map(channel).collect(),
         });
@@ -136,11 +149,25 @@ impl Computation {
         tasks.push(host.spawn(pool::pace(shared.clone())));
         tasks.push(host.spawn(retry(shared.clone())));
         shared.context.broadcast(&Message::Hello);
+        // A peer may have inherited fewer blocks than we have.
+        for peer in shared.context.peers() {
+            shared.start_afresh(peer);
+        }
         Self { shared, _tasks: tasks }
     }
 
     pub fn serial(&self) -> CircuitsSerial {
         self.shared.context.serial
+    }
+
+    /// The window that founded the stock.
+    pub fn founder(&self) -> Window {
+        self.shared.context.stock.founder.window
+    }
+
+    /// The finished blocks that the streams have not used up. The computation keeps them too.
+    pub fn leftovers(&self) -> Leftovers {
+        self.shared.pool.lock().leftovers(&self.shared.context)
     }
 
     /// Takes a frame, without its prefix, from a link that only `from` can have written to. It is quick.
@@ -163,16 +190,27 @@ impl Computation {
     /// Prepares for so many gates in all, evenly over the first `streams`, in place of whatever was wanted before.
     /// Operators need not want the same: each joins in whatever t + 1 others are making.
     pub fn want(&self, usage: &Usage, streams: u8) {
-        let wanted = self.blocks_for(usage, streams);
-        self.shared.with_pool(|pool, turn| pool.want(turn, &wanted));
+        self.want_with_spare(usage, &Usage::default(), streams);
     }
 
+    /// As [`Self::want`]. After that, and until the streams are handed out, it prepares enough for `burst` in all.
+    pub fn want_with_spare(&self, usage: &Usage, burst: &Usage, streams: u8) {
+        let wanted = self.blocks_for(usage, streams);
+        let spare = self.blocks_for(burst, streams);
+        self.shared.with_pool(|pool, turn| pool.want(turn, &wanted, &spare));
+    }
+
+    /// For each series, the first block that these gates would not touch.
     fn blocks_for(&self, usage: &Usage, streams: u8) -> Vec<(Series, u32)> {
-        let shape = self.shared.context.shape;
+        let Context { shape, start, .. } = &self.shared.context;
         let streams = streams.min(shape.streams());
         let mut all = Vec::new();
-        for (template, blocks) in usage.scaled(1, streams.into()).blocks(shape) {
-            all.extend((0..streams).map(|stream| (Series { stream, template }, blocks)));
+        for (template, groups) in usage.scaled(1, streams.into()).groups().filter(|&(_, groups)| groups > 0) {
+            for stream in 0..streams {
+                let end = groups.saturating_add(start.get(stream, template).into());
+                let blocks = end.div_ceil(shape.gate_groups(template) as u64);
+                all.push((Series { stream, template }, u32::try_from(blocks).unwrap_or(u32::MAX)));
+            }
         }
         all
     }
@@ -182,6 +220,11 @@ impl Computation {
         self.shared.pool.lock().ready_products(self.shared.context.shape)
     }
 
+    /// How many products this computation has begun to make. Inherited ones do not count.
+    pub fn made_ands(&self) -> u64 {
+        self.shared.pool.lock().made_products
+    }
+
     /// Says that there is evidence against an operator.
     pub fn name(&self, operator: OperatorId) {
         self.shared.context.name(operator);
@@ -189,7 +232,7 @@ impl Computation {
 
     /// The shard's streams, in order; `None` if they were handed out before, since masks serve only once.
     ///
-    /// Call it only when the log has fixed the inputs of the whole window. `inputs` must be a hash of all that
+    /// Call it only when the log has fixed the cursor, and the inputs of the whole window. `inputs` must be a hash of all that
     /// decides the streams' calls under this serial. `previous` are the carry pads of the window before, under that window's own
     /// epoch; they may be absent only if nothing reads them.
     pub fn evaluate(

@@ -62,11 +62,19 @@ impl Contribution {
     }
 }
 
-/// All that is left of an old block.
+/// All that is left of an old block. The default has forgotten all that was sent, and makes it again when revived.
+#[derive(Default, Clone)]
 pub struct Retired {
     sent: Sent,
     standings: Each<Standing>,
     stuck: bool,
+}
+
+impl Retired {
+    /// For another window. What is on disk stays behind, since it would keep this window's whole scratch file alive.
+    pub fn handed_on(&self) -> Self {
+        if self.sent.is_on_disk() { Self::default() } else { Self { stuck: false, ..self.clone() } }
+    }
 }
 
 /// What became of a block in one step, as far as the pool cares.
@@ -122,11 +130,16 @@ impl Making {
         if !self.is_old || self.busy || self.next_job(context).is_some() {
             return None;
         }
+        Some(self.summary(context))
+    }
+
+    /// Leaves out the claims that wait for an answer. A peer that needs those answered says that it is stuck.
+    pub fn summary(&self, context: &Context) -> Retired {
         let mut standings = Each::default();
         for peer in context.peers() {
             standings[peer] = self.operators[peer].standing;
         }
-        Some(Retired { sent: self.sent.clone(), standings, stuck: self.stuck })
+        Retired { sent: self.sent.clone(), standings, stuck: self.stuck }
     }
 
     pub fn revive(context: &Context, series: Series, index: u32, retired: Retired) -> Self {

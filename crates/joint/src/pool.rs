@@ -5,6 +5,7 @@ use crate::{
     context::Context,
     each::Each,
     jobs::{Done, Job},
+    leftovers::Leftovers,
     making::{Event, Making},
     sent::Sent,
     supply::Supply,
@@ -100,6 +101,9 @@ pub struct Pool {
     link_free_at: Instant,
     hope: Hope,
     evaluating: bool,
+    inherited_products: u64,
+    /// In the blocks that we have started ourselves.
+    pub made_products: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -109,6 +113,41 @@ enum Urgency {
 }
 
 impl Pool {
+    /// It starts at the context's cursor, with those leftovers that follow without a gap.
+    pub fn new(context: &Context, leftovers: Option<Leftovers>) -> Self {
+        let mut pool = Self::default();
+        for (stream, template, groups) in context.start.iter() {
+            let first = groups / context.shape.gate_groups(template) as u32;
+            pool.supplies.insert(Series { stream, template }, Supply::starting_at(first));
+        }
+        let blocks = match leftovers {
+            Some(leftovers) if leftovers.stock == context.stock => leftovers.blocks,
+            _ => BTreeMap::new(),
+        };
+        for ((series, index), leftover) in blocks {
+            if index == pool.supply(series).in_the_making.end {
+                pool.supply(series).inherit(leftover);
+                pool.inherited_products += context.shape.of_template(series.template).block_ands();
+            }
+        }
+        pool
+    }
+
+    pub fn leftovers(&self, context: &Context) -> Leftovers {
+        let mut blocks = BTreeMap::new();
+        for (&series, supply) in &self.supplies {
+            for (index, leftover) in supply.leftovers(context) {
+                blocks.insert((series, index), leftover);
+            }
+        }
+        Leftovers { stock: context.stock, blocks }
+    }
+
+    /// Once the streams run they take blocks as fast as those are made, and must never be refused one.
+    fn has_memory(&self, context: &Context) -> bool {
+        self.evaluating || self.inherited_products + self.made_products < context.products_max
+    }
+
     fn supply(&mut self, series: Series) -> &mut Supply {
         self.supplies.entry(series).or_default()
     }
@@ -136,7 +175,7 @@ impl Pool {
     pub fn started_blocks(&self, stream: u8) -> Vec<(Template, u32)> {
         let mut started = Vec::new();
         for (series, supply) in &self.supplies {
-            if series.stream == stream && supply.in_the_making.end > 0 {
+            if series.stream == stream && supply.in_the_making.end > supply.first {
                 started.push((series.template, supply.in_the_making.end));
             }
         }
@@ -159,13 +198,17 @@ impl Pool {
         first
     }
 
-    /// Says how many blocks of each series are expected to be of use. Of the others, no more are.
-    pub fn want(&mut self, turn: Turn, wanted: &[(Series, u32)]) {
+    /// Says below which index the blocks of each series are wanted, and below which they are worth having to spare.
+    pub fn want(&mut self, turn: Turn, wanted: &[(Series, u32)], spare: &[(Series, u32)]) {
         for supply in self.supplies.values_mut() {
             supply.wanted = 0;
+            supply.spare = 0;
         }
-        for &(series, blocks) in wanted {
-            self.supply(series).wanted = blocks;
+        for &(series, end) in wanted {
+            self.supply(series).wanted = end;
+        }
+        for &(series, end) in spare {
+            self.supply(series).spare = end;
         }
         turn.signals.unstarted.notify_one();
     }
@@ -180,7 +223,7 @@ impl Pool {
     pub fn note_missed(&mut self, turn: Turn, from: OperatorId, series: Series, blocks: u32) {
         let supply = self.supply(series);
         supply.missed[from] = supply.missed[from].max(blocks);
-        supply.heard[from] = supply.heard[from].max(blocks);
+        supply.hear(turn.context, from, blocks);
         for index in supply.in_the_making.clone() {
             supply.ask_for_missed(turn.context, index);
         }
@@ -190,15 +233,18 @@ impl Pool {
     pub fn receive(&mut self, turn: Turn, from: OperatorId, series: Series, index: u32, part: Part) {
         let count = index.saturating_add(1);
         let supply = self.supplies.entry(series).or_default();
-        supply.heard[from] = supply.heard[from].max(count);
+        if index < supply.first {
+            return;
+        }
+        supply.hear(turn.context, from, count);
 
-        if let Some(slot @ Some(_)) = supply.retired.get_mut(index as usize) {
+        if let Some(slot @ Some(_)) = supply.retired_slot(index) {
             if self.revived_blocks[from] == REVIVED_BLOCKS {
                 return;
             }
-            supply.blocks.extend(
-                slot.take().map(|retired| (index, Making::revive(turn.context, series, index, retired))),
-            );
+            let revived =
+                slot.take().map(|retired| (index, Making::revive(turn.context, series, index, retired)));
+            supply.blocks.extend(revived);
             supply.revived.insert(index, from);
             self.revived_blocks[from] += 1;
         }
@@ -220,28 +266,46 @@ impl Pool {
     fn start_urgent_blocks(&mut self, turn: Turn, series: Series) {
         let depth = self.pace(turn.context).depth;
         let urgent = self.supply(series).urgent(turn.context);
-        while self.supply(series).in_the_making.end < urgent && self.supply(series).has_room(depth) {
+        while self.supply(series).in_the_making.end < urgent
+            && self.supply(series).has_room(depth)
+            && self.has_memory(turn.context)
+        {
             self.start_next_block(turn, series);
+        }
+        let supply = self.supply(series);
+        if supply.in_the_making.end < supply.joined {
+            turn.signals.unstarted.notify_one();
         }
     }
 
     /// Starts wanted blocks as far as the pace allows. Returns when to go on, if any could be started then.
     fn start_wanted_blocks(&mut self, turn: Turn) -> Option<Instant> {
-        let depth = self.pace(turn.context).depth;
-        loop {
-            // The series that has the least part of what it wants goes first, so that all fill together.
-            let unfilled =
-                self.supplies.iter().filter(|(_, supply)| supply.in_the_making.end < supply.wanted);
-            let part_started =
-                |supply: &Supply| (u64::from(supply.in_the_making.end) << 32) / u64::from(supply.wanted);
-            let (&series, _) = unfilled
-                .filter(|(_, supply)| supply.has_room(depth))
-                .min_by_key(|(_, supply)| part_started(supply))?;
+        while self.has_memory(turn.context) {
+            let series = self.next_to_fill(turn.context)?;
             if self.link_free_at > turn.context.host.now() + BURST {
                 return Some(self.link_free_at);
             }
             self.start_next_block(turn, series);
         }
+        None
+    }
+
+    fn next_to_fill(&self, context: &Context) -> Option<Series> {
+        let wanted = self.emptiest(context, |supply| supply.wanted);
+        // While the streams run, the link is for this window alone.
+        if wanted.is_some() || self.evaluating {
+            return wanted;
+        }
+        self.emptiest(context, |supply| supply.spare.max(supply.joined))
+    }
+
+    /// The series that has started the least part of its blocks below `end`, so that all fill together.
+    fn emptiest(&self, context: &Context, end: impl Fn(&Supply) -> u32) -> Option<Series> {
+        let depth = self.pace(context).depth;
+        let with_room = self.supplies.iter().filter(|(_, supply)| supply.has_room(depth));
+        let parts =
+            with_room.filter_map(|(&series, supply)| Some((supply.part_started(end(supply))?, series)));
+        parts.min().map(|(_, series)| series)
     }
 
     fn start_next_block(&mut self, turn: Turn, series: Series) {
@@ -251,6 +315,7 @@ impl Pool {
             / context.network.bytes_a_second.clamp(1, u32::MAX.into()) as u32;
         self.link_free_at =
             self.link_free_at.max(context.host.now()) + link_time * self.pace(context).link_parts;
+        self.made_products += context.shape.of_template(series.template).block_ands();
 
         let supply = self.supplies.entry(series).or_default();
         let index = supply.in_the_making.end;
@@ -326,7 +391,7 @@ impl Pool {
     fn shelve(&mut self, turn: Turn, series: Series, index: u32, corrections: Corrections) {
         let supply = self.supply(series);
         supply.shelve(index, corrections);
-        if supply.in_the_making.end < supply.wanted {
+        if supply.in_the_making.end < supply.wanted.max(supply.spare) {
             turn.signals.unstarted.notify_one();
         }
         turn.signals.finished[usize::from(series.stream)].notify_one();
@@ -385,8 +450,8 @@ impl Shared {
     }
 
     /// Waits for a block that its stream has said it needs.
-    pub(crate) async fn take_corrections(&self, series: Series, index: u32) -> Corrections {
-        let take = |pool: &mut Pool, _: Turn| pool.supply(series).ready.remove(&index);
+    pub(crate) async fn take_corrections(&self, series: Series, index: u32) -> Arc<Corrections> {
+        let take = |pool: &mut Pool, _: Turn| pool.supply(series).take(index);
         if let Some(corrections) = self.with_pool(take) {
             return corrections;
         }

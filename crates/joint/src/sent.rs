@@ -41,6 +41,11 @@ impl Sent {
         }
     }
 
+    /// Whether any part of it is.
+    pub fn is_on_disk(&self) -> bool {
+        self.products.iter().chain(&self.claim).chain(&self.answers).any(Spooled::is_on_disk)
+    }
+
     pub fn resend(&self, context: &Context, to: OperatorId, series: Series, index: u32, want: Want) {
         if !self.has(want) {
             return;
@@ -49,10 +54,8 @@ impl Sent {
             Want::Products | Want::Claim => self.products.as_ref().map_or(0, Spooled::size_bytes),
             Want::Answers { .. } => 0,
         };
-        let is_on_disk =
-            self.products.iter().chain(&self.claim).chain(&self.answers).any(Spooled::is_on_disk);
         let sent = self.clone();
-        context.resend(to, bytes, is_on_disk, move |prefix| {
+        context.resend(to, bytes, self.is_on_disk(), move |prefix| {
             Ok(Message::Block { series, index, part: sent.read(want)? }.encode(prefix))
         });
     }

@@ -8,7 +8,8 @@ use crate::{
 };
 use bulkhead_primitives::{AuctionId, Digest, Party};
 use bulkhead_sharing::{
-    Carry, CarryPads, GROUP_BITS, Gates, Joint, Layer, Outcome, PadBook, RandomBits, Shares, Template,
+    Carry, CarryPads, GROUP_BITS, Gates, Joint, Layer, Outcome, PadBook, Positions, RandomBits, Shares,
+    Template,
     folding::Unfolder,
     mask_ledger::{self, Pad},
     opening::{self, Opened, Vector, VectorName},
@@ -32,7 +33,7 @@ pub struct Stream {
     /// For each template, where its next gate takes its products from.
     cursors: BTreeMap<Template, Cursor>,
     /// For each template, the corrections of the block that was used last, and that block's index.
-    corrections: BTreeMap<Template, (u32, Corrections)>,
+    corrections: BTreeMap<Template, (u32, Arc<Corrections>)>,
     and_gates: u64,
     exchanges: u64,
     random: RandomBits,
@@ -130,16 +131,32 @@ impl Stream {
         self.exchanges
     }
 
+    /// Where it has got to in the stock, for the templates that it has used.
+    pub fn positions(&self) -> Positions {
+        let mut positions = Positions::default();
+        for (&template, Cursor { block, taken }) in &self.cursors {
+            let before = u64::from(block.name().index) * block.name().gate_groups() as u64;
+            positions.advance(self.number, template, before + *taken as u64);
+        }
+        positions
+    }
+
     /// Gives these gates the next products of their template, in pieces that each lie in one block.
     fn take_products(&mut self, place: usize, gates: &Gates, pieces: &mut Vec<Piece>) {
         let context = &self.shared.context;
         let series = Series { stream: self.number, template: gates.template };
         let block_at = |index| Cursor { block: Arc::new(context.block(series, index)), taken: 0 };
+        let room = context.shape.gate_groups(gates.template);
         let mut new_blocks_end = None;
         let mut start = 0;
         while start < gates.groups() {
-            let cursor = self.cursors.entry(gates.template).or_insert_with(|| block_at(0));
-            let room = cursor.block.name().gate_groups();
+            let cursor = self.cursors.entry(gates.template).or_insert_with(|| {
+                // The window before may have left this block half used.
+                let position = context.start.get(self.number, gates.template) as usize;
+                let index = (position / room) as u32;
+                new_blocks_end = Some(index + 1);
+                Cursor { taken: position % room, ..block_at(index) }
+            });
             if cursor.taken == room {
                 *cursor = block_at(cursor.block.name().index + 1);
             }

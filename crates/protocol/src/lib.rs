@@ -34,4 +34,5 @@ pub mod results;
 pub mod seal;
 pub mod sheet;
 pub mod standing;
+pub mod stock;
 pub mod timing;

@@ -10,6 +10,7 @@
 //! | [`envelope`] | a party's pad keys, encrypted so that only it can read them |
 //! | [`Template`] | the kinds of gate: an AND, and wider ones that also take one exchange |
 //! | [`triples`] | the prepared products that a gate consumes, and the gate itself |
+//! | `stock` | how those products pass from one window to the next |
 //! | [`proof`] | how an operator shows that its part of a block of triples is right |
 //! | [`opening`] | revealing bits although some senders lie |
 //! | [`folding`] | the same from half the bytes |
@@ -46,6 +47,7 @@ pub mod proof;
 mod seeds;
 mod shape;
 mod shares;
+mod stock;
 mod template;
 #[cfg(test)]
 mod tests;
@@ -62,5 +64,6 @@ pub use pads::{CarryPads, HeldPadKeys, PadBook, PadKeys, PadShares};
 pub use seeds::{Holders, RandomBits, Seed, Seeds, WrongSeeds};
 pub use shape::{BlockName, CircuitsSerial, GROUP_BITS, GROUP_WORDS, Shape};
 pub use shares::{Rows, Shares};
+pub use stock::{Positions, StockCursor, StockName};
 pub use template::Template;
 pub use usage::Usage;

@@ -100,6 +100,7 @@ pub struct CircuitsSerial(pub u32);
 /// Every mask of the block is derived from this whole name, and every claim about it signs the whole name.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BlockName {
+    /// Of the window that founded the block's [stock](crate::StockName).
     pub shard: Shard,
     pub epoch: Epoch,
     pub serial: CircuitsSerial,

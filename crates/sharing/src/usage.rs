@@ -1,6 +1,6 @@
 //! How much of each template's pool a computation takes.
 
-use crate::{GROUP_BITS, Layer, Shape, Template};
+use crate::{GROUP_BITS, Layer, Template};
 use std::collections::BTreeMap;
 
 /// Groups of gates, by template. A layer takes whole groups, so each rounds up.
@@ -57,11 +57,8 @@ impl Usage {
         bits
     }
 
-    /// How many blocks of each template that takes.
-    pub fn blocks(&self, shape: Shape) -> impl Iterator<Item = (Template, u32)> {
-        self.0.iter().map(move |(&template, &groups)| {
-            let blocks = groups.div_ceil(shape.gate_groups(template) as u64);
-            (template, u32::try_from(blocks).unwrap_or(u32::MAX))
-        })
+    /// For each template, how many groups of gates.
+    pub fn groups(&self) -> impl Iterator<Item = (Template, u64)> {
+        self.0.iter().map(|(&template, &groups)| (template, groups))
     }
 }

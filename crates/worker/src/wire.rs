@@ -68,6 +68,8 @@ pub struct Relayed {
 pub struct JointHeader {
     pub window: Window,
     pub serial: CircuitsSerial,
+    /// Of the stock that the sender draws on.
+    pub founder: Window,
 }
 
 impl JointHeader {

@@ -83,11 +83,13 @@ impl Operators {
                 shard,
                 serial: Default::default(),
                 shape: Shape::SMALL,
+                cursor: bulkhead_sharing::StockCursor::founding(shard.window),
+                products_max: u64::MAX,
                 network: bulkhead_joint::Network::LOCAL,
                 prefix: Bytes::new(),
                 spool: bulkhead_host::Spool::in_memory(),
             };
-            Computation::start(config, Post { from: seeds.operator(), frames: frames.clone() })
+            Computation::start(config, None, Post { from: seeds.operator(), frames: frames.clone() })
         };
         let computations: Arc<[_]> = self.keys.iter().zip(&self.seeds).take(PRESENT).map(start).collect();
         let addressees = computations.clone();

@@ -2,13 +2,15 @@
 
 use bulkhead_host::{Host, Rng, SpoolBudget, Task};
 use bulkhead_joint::{
-    Computation, Config, Network, Sink, Stream,
+    Computation, Config, Leftovers, Network, Sink, Stream,
     wire::{Message, Part},
 };
 use bulkhead_primitives::{
     Committee, Digest, Instant, OperatorId, Roster, SecretKey, Shard, Signed, Statement, Window,
 };
-use bulkhead_sharing::{Evidence, Joint, PadBook, Seeds, Shape, Shares, opening::Vector};
+use bulkhead_sharing::{
+    Evidence, Joint, PadBook, Positions, Seeds, Shape, Shares, StockCursor, opening::Vector,
+};
 use bulkhead_simulator::{Simulation, World};
 use bytes::Bytes;
 use futures::future::join_all;
@@ -160,22 +162,36 @@ impl Cluster {
     /// Starts these operators with nothing, in place of any earlier life.
     pub fn start(&self, operators: impl IntoIterator<Item = u8>) {
         for operator in operators {
-            let config = Config {
-                host: self.0.host.clone(),
-                roster: self.0.roster.clone(),
-                key: self.0.keys[usize::from(operator)].clone(),
-                seeds: self.0.seeds[usize::from(operator)].clone(),
-                shard: SHARD,
-                serial: Default::default(),
-                shape: shape(),
-                network: *self.0.network.lock(),
-                prefix: Bytes::from_static(b"prefix"),
-                // So every test has some operators that answer laggards from memory, and some from disk.
-                spool: self.0.host.spool(&SpoolBudget::new(if operator % 2 == 0 { u64::MAX } else { 0 })),
-            };
-            let computation = Arc::new(Computation::start(config, Outlet(self.clone(), operator)));
-            self.0.running.lock().insert(operator, computation);
+            self.start_with(operator, self.config(operator), None);
         }
+    }
+
+    /// For the first window.
+    pub fn config(&self, operator: u8) -> Config {
+        Config {
+            host: self.0.host.clone(),
+            roster: self.0.roster.clone(),
+            key: self.0.keys[usize::from(operator)].clone(),
+            seeds: self.0.seeds[usize::from(operator)].clone(),
+            shard: SHARD,
+            serial: Default::default(),
+            shape: shape(),
+            cursor: StockCursor::founding(SHARD.window),
+            products_max: u64::MAX,
+            network: *self.0.network.lock(),
+            prefix: Bytes::from_static(b"prefix"),
+            // So every test has some operators that answer laggards from memory, and some from disk.
+            spool: self.0.host.spool(&SpoolBudget::new(if operator.is_multiple_of(2) {
+                u64::MAX
+            } else {
+                0
+            })),
+        }
+    }
+
+    pub fn start_with(&self, operator: u8, config: Config, leftovers: Option<Leftovers>) {
+        let computation = Arc::new(Computation::start(config, leftovers, Outlet(self.clone(), operator)));
+        self.0.running.lock().insert(operator, computation);
     }
 
     pub fn kill(&self, operator: u8) {
@@ -193,6 +209,15 @@ impl Cluster {
 
     /// Runs the circuit at these operators. The task ends once all have the same, right result.
     pub fn evaluate(&self, operators: impl IntoIterator<Item = u8>) -> Task<Digest> {
+        let evaluation = self.evaluate_to_positions(operators);
+        self.0.host.spawn(async move { evaluation.await.0 })
+    }
+
+    /// It also gives where the streams have stopped in the stock, which must be the same everywhere.
+    pub fn evaluate_to_positions(
+        &self,
+        operators: impl IntoIterator<Item = u8>,
+    ) -> Task<(Digest, Positions)> {
         let streams = |operator| {
             self.streams(operator).unwrap().into_iter().map(|stream| self.0.host.spawn_heavy(circuit(stream)))
         };
@@ -200,7 +225,11 @@ impl Cluster {
         self.0.host.spawn(async move {
             let results = join_all(operators).await;
             assert!(results.iter().all(|result| *result == results[0]));
-            Digest::of("results", &results[0])
+            let mut positions = Positions::default();
+            for (_, of_stream) in &results[0] {
+                positions.merge(of_stream);
+            }
+            (Digest::of("results", &results[0]), positions)
         })
     }
 
@@ -240,7 +269,7 @@ impl Cluster {
 }
 
 /// ANDs random bits layer by layer, and checks each layer against its opened inputs.
-async fn circuit(mut stream: Stream) -> Vec<u64> {
+async fn circuit(mut stream: Stream) -> (Vec<u64>, Positions) {
     let mut results = Vec::new();
     for (layer, words) in LAYERS.into_iter().enumerate() {
         let x = stream.random(&Digest::of("x", &layer), words);
@@ -253,5 +282,5 @@ async fn circuit(mut stream: Stream) -> Vec<u64> {
         assert!(words == 0 || opened.iter().any(|&word| word != 0));
         results.extend(opened);
     }
-    results
+    (results, stream.positions())
 }

@@ -1,7 +1,7 @@
 //! Every frame that a node sends or gets, as the message that it is.
 
 use bulkhead_control::message as control;
-use bulkhead_primitives::{Shard, codec};
+use bulkhead_primitives::{Shard, Window, codec};
 use bulkhead_protocol::{
     bidder::{Reply, Request},
     circuits::CircuitsSerial,
@@ -34,6 +34,8 @@ pub enum Message {
 pub struct JointAddress {
     pub shard: Shard,
     pub serial: CircuitsSerial,
+    /// Of the stock that the sender draws on.
+    pub founder: Window,
 }
 
 /// What the frames that go one way on a link are.
@@ -80,7 +82,11 @@ impl Stream {
             Self::Reports => codec::decode(&frame).ok().map(Message::Report),
             Self::Notes => codec::decode(&frame).ok().map(Message::Note),
             Self::Joint(index) => wire::JointHeader::split(&frame).and_then(|(header, rest)| {
-                let address = JointAddress { shard: header.window.shard(index), serial: header.serial };
+                let address = JointAddress {
+                    shard: header.window.shard(index),
+                    serial: header.serial,
+                    founder: header.founder,
+                };
                 Some(Message::Joint(address, bulkhead_joint::wire::Message::decode(rest).ok()?))
             }),
             Self::Requests => codec::decode(&frame).ok().map(Message::Request),
@@ -100,7 +106,11 @@ impl Message {
             Self::Report(report) => codec::encode(report),
             Self::Note(note) => codec::encode(note),
             Self::Joint(address, message) => {
-                let header = wire::JointHeader { window: address.shard.window, serial: address.serial };
+                let header = wire::JointHeader {
+                    window: address.shard.window,
+                    serial: address.serial,
+                    founder: address.founder,
+                };
                 message.encode(&codec::encode(&header))
             }
             Self::Request(request) => codec::encode(request),

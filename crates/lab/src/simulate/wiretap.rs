@@ -8,9 +8,9 @@ use crate::intercept::{Insider, JointAddress, Line, Meddler, Message, Peer};
 use anyhow::{Result, ensure};
 use bulkhead_control::message::Message as Control;
 use bulkhead_harness::local::Node;
-use bulkhead_joint::wire::{Message as Joint, Part};
+use bulkhead_joint::wire::{Message as Joint, Part, Series};
 use bulkhead_primitives::{DeploymentId, Digest, OperatorId, Shard, Window};
-use bulkhead_protocol::{bidder::Reply, feed::Report, ledger::Ledger};
+use bulkhead_protocol::{bidder::Reply, circuits::CircuitsSerial, feed::Report, ledger::Ledger};
 use bulkhead_worker::wire::Note;
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, sync::Arc};
@@ -34,10 +34,28 @@ struct Heard {
 /// Something about which only one thing may ever be said.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Subject {
-    Inputs(Shard),
-    Shares { of: OperatorId, address: JointAddress, stream: u8, index: u32 },
-    Proof { of: OperatorId, address: JointAddress, series: bulkhead_joint::wire::Series, index: u32 },
-    Products { of: OperatorId, address: JointAddress, series: bulkhead_joint::wire::Series, index: u32 },
+    /// They cover the window's place in its stock, which depends on the circuits.
+    Inputs(Shard, CircuitsSerial),
+    Shares {
+        of: OperatorId,
+        shard: Shard,
+        serial: CircuitsSerial,
+        stream: u8,
+        index: u32,
+    },
+    // A block is the same in every window that draws on its stock.
+    Proof {
+        of: OperatorId,
+        stock: (Shard, CircuitsSerial),
+        series: Series,
+        index: u32,
+    },
+    Products {
+        of: OperatorId,
+        stock: (Shard, CircuitsSerial),
+        series: Series,
+        index: u32,
+    },
     Results(Shard),
     Head(Window),
 }
@@ -118,25 +136,26 @@ impl Heard {
     }
 
     fn hear_joint(&mut self, of: OperatorId, address: JointAddress, message: &Joint) -> Result<()> {
-        let shard = address.shard;
+        let JointAddress { shard, serial, founder } = address;
+        let stock = (founder.shard(shard.index), serial);
         match *message {
             Joint::Vector { name, ref shares, .. } => {
                 let is_fixed =
                     self.first_open.get(&shard.window.deployment).is_some_and(|open| shard.window < *open);
                 ensure!(is_fixed, "sent shares of {shard} before the log had fixed its inputs");
-                self.once(Subject::Inputs(shard), name.inputs)?;
+                self.once(Subject::Inputs(shard, serial), name.inputs)?;
                 self.once(
-                    Subject::Shares { of, address, stream: name.stream, index: name.index },
+                    Subject::Shares { of, shard, serial, stream: name.stream, index: name.index },
                     Digest::of_bytes(shares),
                 )
             }
             Joint::Block { series, index, part: Part::Products { ref products } } => {
-                self.once(Subject::Products { of, address, series, index }, Digest::of_bytes(products))
+                self.once(Subject::Products { of, stock, series, index }, Digest::of_bytes(products))
             }
             Joint::Block { series, index, part: Part::Claim { ref claim, ref products } } => {
-                self.once(Subject::Products { of, address, series, index }, Digest::of_bytes(products))?;
+                self.once(Subject::Products { of, stock, series, index }, Digest::of_bytes(products))?;
                 self.once(
-                    Subject::Proof { of, address, series, index },
+                    Subject::Proof { of, stock, series, index },
                     Digest::of("wiretap", &claim.statement),
                 )
             }

@@ -2,16 +2,18 @@
 
 use super::{Admission, Rejection, UNUSABLE_NETWORK, require};
 use crate::{
-    circuits::Circuits,
+    circuits::{Circuits, CircuitsSerial},
     close::{MoveClose, Moves},
     limits::Capacity,
     motion::{Program, Schedule},
     seal::Seal,
+    stock::{Continuation, Continuations},
 };
 use bulkhead_primitives::{
     AuctionId, Committee, DeploymentId, Epoch, Party, PublicKey, Shard, Signed, Time, Window,
     work::{self, Work},
 };
+use bulkhead_sharing::StockCursor;
 use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -40,6 +42,7 @@ pub struct Deployment {
     pub(super) parties: Arc<BTreeMap<[u8; 32], Party>>,
     listings: BTreeMap<u64, Arc<Vec<Vec<u64>>>>,
     seals: BTreeMap<Shard, Vec<Signed<Seal>>>,
+    continuations: BTreeMap<Shard, Continuations>,
     /// The epoch of the rounds from each of these on.
     epochs: BTreeMap<u64, Epoch>,
     first_remembered: Window,
@@ -74,6 +77,7 @@ impl Deployment {
             parties: Arc::default(),
             listings: BTreeMap::new(),
             seals: BTreeMap::new(),
+            continuations: BTreeMap::new(),
             epochs: BTreeMap::from([(0, epoch)]),
             first_remembered: Window::first(id),
             first_open: Window::first(id),
@@ -165,6 +169,18 @@ impl Deployment {
 
     pub fn seals(&self, shard: Shard) -> &[Signed<Seal>] {
         self.seals.get(&shard).map_or(&[], Vec::as_slice)
+    }
+
+    /// Where a shard takes its first prepared products under this serial. It may change once while the window is open,
+    /// and is final when the window is agreed. `None` if the window is forgotten.
+    pub fn stock_cursor(&self, shard: Shard, serial: CircuitsSerial) -> Option<StockCursor> {
+        if self.stand(shard.window) == Stand::Forgotten {
+            return None;
+        }
+        match self.continuations.get(&shard).and_then(|logged| logged.confirmed.as_ref()) {
+            Some(confirmed) if confirmed.serial == serial => Some(confirmed.cursor.clone()),
+            _ => Some(StockCursor::founding(shard.window)),
+        }
     }
 
     pub(super) fn revoke(&mut self, party: Party) {
@@ -303,9 +319,29 @@ impl Deployment {
         }
     }
 
+    pub(super) fn allows_continuation(&self, vote: &Signed<Continuation>) -> Result<(), Rejection> {
+        let Continuation { shard, cursor, .. } = &vote.statement;
+        require(shard.index < self.program.shards, "there is no such shard")?;
+        // An agreed window may have used its masks already, and a later one's predecessor has not been computed.
+        if shard.window != self.first_open || self.stand(shard.window) != Stand::Open {
+            return Err(Rejection::OutOfTurn);
+        }
+        let is_same_epoch = self.epoch_of(cursor.founder.round) == self.epoch_of(shard.window.round);
+        require(is_same_epoch, "a stock ends with its epoch")?;
+        match self.continuations.get(shard) {
+            Some(logged) if !logged.takes_vote_of(vote.signer) => Err(Rejection::Repeated),
+            _ => Ok(()),
+        }
+    }
+
+    pub(super) fn add_continuation(&mut self, vote: &Signed<Continuation>, votes_needed: usize) {
+        self.continuations.entry(vote.statement.shard).or_default().add(vote, votes_needed);
+    }
+
     pub(super) fn forget_before(&mut self, window: Window) {
         self.first_remembered = window.clamp(self.first_remembered, self.first_open);
         self.seals = self.seals.split_off(&self.first_remembered.shard(0));
+        self.continuations = self.continuations.split_off(&self.first_remembered.shard(0));
         self.listings = self.listings.split_off(&self.first_remembered.round);
     }
 }

@@ -23,6 +23,7 @@ use crate::{
     incarnation::{Incarnation, Life, Scope},
     motion::{Change, Motion},
     seal::{HeldSeal, Seal},
+    stock::Continuation,
 };
 use bulkhead_primitives::{
     Certificate, DeploymentId, Digest, Epoch, OperatorId, Roster, Shard, Signed, Statement, Window,
@@ -45,6 +46,7 @@ pub enum Entry {
     Evidence(Box<Evidence>),
     MoveClose(MoveClose),
     Seat(Signed<SeatClaim>),
+    Continuation(Signed<Continuation>),
 }
 
 /// Why an entry has no effect.
@@ -210,6 +212,7 @@ impl Ledger {
             Entry::Epoch(epoch) => epoch.verify(&self.roster),
             Entry::Incarnation(incarnation) => incarnation.verify(&self.roster),
             Entry::Seat(claim) => claim.verify(&self.roster),
+            Entry::Continuation(vote) => vote.verify(&self.roster),
             Entry::Seal(HeldSeal { seal, holds }) => {
                 seal.verify(&self.roster) && holds.iter().all(|hold| hold.verify(&self.roster))
             }
@@ -239,6 +242,9 @@ impl Ledger {
             },
             Entry::Seat(claim) => self.allows_claim(claim.signer, &claim.statement),
             Entry::Seal(held) => self.allows_seal(held),
+            Entry::Continuation(vote) => {
+                self.known(vote.statement.shard.window.deployment)?.allows_continuation(vote)
+            }
             Entry::MoveClose(wanted) => {
                 self.known(wanted.shard.window.deployment)?.allows_move(wanted, self.roster.committee())
             }
@@ -335,6 +341,10 @@ impl Ledger {
             Entry::MoveClose(wanted) => {
                 let shard = wanted.shard;
                 state.deployments[shard.window.deployment as usize].move_close(shard, wanted.new_close());
+            }
+            Entry::Continuation(vote) => {
+                let deployment = &mut state.deployments[vote.statement.shard.window.deployment as usize];
+                deployment.add_continuation(vote, self.roster.committee().witnesses());
             }
             Entry::Evidence(evidence) => drop(state.named.insert(evidence.accused())),
         }

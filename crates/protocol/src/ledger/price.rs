@@ -18,6 +18,7 @@ pub(super) enum Kind {
     Evidence,
     MoveClose,
     Seat,
+    Continuation,
 }
 
 impl Kind {
@@ -30,6 +31,8 @@ pub fn price_bytes(entry: &[u8]) -> usize {
     let signatures = match Kind::of(entry) {
         // Its five signatures. Every shard needs five of these at each close, so they must stay cheap.
         Some(Kind::Seal) => 5,
+        // One signature, and a map of positions to decode and hash.
+        Some(Kind::Continuation) => 4,
         // One signature, but an operator may restart at will, and each restart goes to every worker.
         Some(Kind::Incarnation | Kind::Seat) => 16,
         // Up to seven signatures, and for evidence some algebra. They are rare, so a high price costs nothing.

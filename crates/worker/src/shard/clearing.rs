@@ -10,6 +10,7 @@ use super::{
     envelopes::Envelopes,
     lasting, pool,
     results::{Audience, Results},
+    stock,
     table::{Lot, SampleRequest, Table},
     window::Live,
 };
@@ -25,8 +26,9 @@ use bulkhead_protocol::{
     record::Carry,
     results::{AuctionResult, Cleared},
     seal::agreed_set_digest,
+    stock::Continuation,
 };
-use bulkhead_sharing::{Evidence, PadBook, Seeds};
+use bulkhead_sharing::{Evidence, PadBook, Positions, Seeds, StockCursor};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use std::{collections::VecDeque, future::pending, sync::Arc, time::Duration};
@@ -46,6 +48,8 @@ pub struct Computed {
     pub bidders: Task<Result<Audience, DiskError>>,
     pub bids: u64,
     pub cost: Cost,
+    /// Where the next window can go on in the stock.
+    pub continuation: Option<Continuation>,
 }
 
 struct Outlet {
@@ -88,8 +92,6 @@ impl Clearing {
         let post = &live.post;
         let seeds = post.worker.view.find(|view| view.seeds_of(live.window)).await;
         let pads = Arc::new(PadBook::new(seeds.clone(), post.deployment));
-        let computation = Arc::new(self.start_computation(seeds));
-        *live.mailbox.computation.lock() = Some(computation.clone());
 
         let bids = Arc::new(Mutex::new(Vec::new()));
         let room_bytes = TABLE_BYTES_MIN.max(self.effort.memory_bytes / 16);
@@ -98,28 +100,67 @@ impl Clearing {
             Table::new(&post.program.form.inputs, post.program.shards, pads.clone(), room_bytes, overflow);
         let (samples, sample_requests) = mpsc::channel(1);
         let filling = self.host.spawn_heavy(fill_table(self.clone(), table, sample_requests, bids.clone()));
-        let support = async {
-            futures::join!(
-                shun_the_named(&post.worker, &computation),
-                self.prepare(&computation, pool::Arrivals { bids: &bids, samples })
-            );
-            pending().await
-        };
-        let main = async {
-            let (table, agreed) = filling.await?;
-            evaluate(&self, &computation, table, agreed, pads).await
-        };
-        tokio::select! {
-            biased;
-            never = support => never,
-            computed = main => computed,
+
+        // The log changes an open window's cursor once at most, usually just after the window before is published.
+        loop {
+            let cursor = self.cursor_in(&post.worker.view()).ok_or(CannotCompute::ListingForgotten)?;
+            let computation = Arc::new(self.start_computation(seeds.clone(), cursor.clone()));
+            *live.mailbox.computation.lock() = Some(computation.clone());
+            let support = async {
+                futures::join!(
+                    shun_the_named(&post.worker, &computation),
+                    self.prepare(&computation, pool::Arrivals { bids: &bids, samples: samples.clone() })
+                );
+                pending().await
+            };
+            tokio::pin!(support);
+            let is_final = tokio::select! {
+                biased;
+                is_final = self.becomes_final(&cursor) => is_final,
+                never = &mut support => return never,
+            };
+            if !is_final {
+                continue;
+            }
+            let main = async {
+                let (table, agreed) = filling.await?;
+                evaluate(&self, &computation, cursor, table, agreed, pads).await
+            };
+            return tokio::select! {
+                biased;
+                never = support => never,
+                computed = main => computed,
+            };
         }
     }
 
-    fn start_computation(&self, seeds: Arc<Seeds>) -> Computation {
+    fn cursor_in(&self, view: &View) -> Option<StockCursor> {
+        let Live { post, window, .. } = &self.live;
+        view.deployment(post.deployment).stock_cursor(post.shard(*window), self.circuits.serial)
+    }
+
+    /// Waits until the window is agreed with this cursor, or the log gives another.
+    async fn becomes_final(&self, cursor: &StockCursor) -> bool {
+        let Live { post, window, .. } = &self.live;
+        let verdict = |view: &Arc<View>| {
+            if self.cursor_in(view).as_ref() != Some(cursor) {
+                return Some(false);
+            }
+            (view.deployment(post.deployment).stand(*window) == Stand::Agreed).then_some(true)
+        };
+        post.worker.view.find(verdict).await
+    }
+
+    fn start_computation(&self, seeds: Arc<Seeds>, cursor: StockCursor) -> Computation {
         let Live { post, window, .. } = &self.live;
         let worker = &post.worker;
         let serial = self.circuits.serial;
+        let header = JointHeader { window: *window, serial, founder: cursor.founder };
+        let mut leftovers = None;
+        if cursor.founder != *window {
+            tracing::info!(path = "stock-continued", shard = %post.shard(*window), founder = %cursor.founder);
+            leftovers = stock::inherit(&self.live);
+        }
         let config = bulkhead_joint::Config {
             host: self.host.clone(),
             roster: worker.roster.clone(),
@@ -128,11 +169,13 @@ impl Clearing {
             shard: post.shard(*window),
             serial,
             shape: post.program.shape,
+            cursor,
+            products_max: pool::products_max(self.effort.memory_bytes),
             network: self.network(),
-            prefix: codec::encode(&JointHeader { window: *window, serial }),
+            prefix: codec::encode(&header),
             spool: worker.spool(),
         };
-        Computation::start(config, Outlet { mesh: post.joint.clone(), worker: worker.clone() })
+        Computation::start(config, leftovers, Outlet { mesh: post.joint.clone(), worker: worker.clone() })
     }
 
     fn network(&self) -> bulkhead_joint::Network {
@@ -206,8 +249,9 @@ async fn fill_table(
 }
 
 async fn evaluate(
-    Clearing { live, host, engine, effort, .. }: &Clearing,
+    Clearing { live, host, circuits, engine, effort }: &Clearing,
     computation: &Computation,
+    mut cursor: StockCursor,
     table: Table,
     agreed: Arc<AgreedSet>,
     pads: Arc<PadBook>,
@@ -218,7 +262,9 @@ async fn evaluate(
     let (carry_pads, mut dormant) = lasting::inherit(post, live.window, &mut auctions).await?.unzip();
     let envelopes = Envelopes::new(post, &agreed).await;
     let agreed_set = agreed_set_digest(&agreed.seals);
-    let inputs = Digest::of("inputs", &(post.program.hash, agreed_set));
+    let inputs = Digest::of("inputs", &(post.program.hash, agreed_set, &cursor));
+    let ready = computation.ready_ands();
+    let made_ahead = computation.made_ands();
     let streams = computation.evaluate(inputs, pads, carry_pads).ok_or(CannotCompute::MasksUsed)?;
 
     let places = agreed.sheets.iter().map(|(place, _)| *place);
@@ -250,12 +296,19 @@ async fn evaluate(
         tasks.extend(unstarted.next());
     }
 
-    let Part { mut results, mut leaves, carry, bids, cost } = whole;
+    let Part { mut results, mut leaves, carry, bids, cost, positions } = whole;
     Envelopes::drop_repeats(&mut results, &mut leaves);
     let results = Arc::new(Results::with_leaves(results, leaves, Carry(carry)));
     let cleared = Cleared { shard, agreed_set, results: results.root(), carry: results.carry.digest() };
     tracing::debug!(%shard, bids, and_gates = cost.and_gates, exchanges = cost.exchanges, "computed");
-    Ok(Computed { agreed, results, cleared, bidders, bids, cost })
+    tracing::debug!(%shard, ready, made_ahead, made_late = computation.made_ands() - made_ahead, "products");
+
+    // Every stream has finished, so these cover all that the window takes. Unused templates keep their positions.
+    cursor.positions.merge(&positions);
+    let next = post.shard(live.window.next(post.program.form.stages));
+    let continuation =
+        cursor.positions.has_room().then_some(Continuation { shard: next, serial: circuits.serial, cursor });
+    Ok(Computed { agreed, results, cleared, bidders, bids, cost, continuation })
 }
 
 /// A quarter of the shard's memory, less what the open windows' sheets take beyond an eighth for their index.
@@ -306,6 +359,7 @@ struct Part {
     carry: Vec<Bytes>,
     bids: u64,
     cost: Cost,
+    positions: Positions,
 }
 
 impl Part {
@@ -315,6 +369,7 @@ impl Part {
         self.carry.extend(next.carry);
         self.bids += next.bids;
         self.cost.add(next.cost);
+        self.positions.merge(&next.positions);
     }
 }
 
@@ -354,6 +409,7 @@ async fn run_stream(
     part.carry.extend(engine.pass_on(&dormant, &mut stream).await?.into_iter().map(Bytes::from));
     envelopes.enclose(&mut part.results, &mut part.leaves, &mut stream).await;
     part.cost = Cost { and_gates: stream.and_gates(), exchanges: stream.exchanges() };
+    part.positions = stream.positions();
     Ok(part)
 }
 

@@ -83,11 +83,13 @@ pub async fn sort_frames(post: Arc<Post>, mut inbox: Inbox) {
     loop {
         match inbox.recv().await {
             (from, Event::Frame(frame)) => {
-                // A frame of other circuits would take the place of the one that its sender will send under ours.
+                // A frame of other circuits, or of another stock, would take the place of the one that its sender
+                // will send under ours.
                 if let Some((header, frame)) = JointHeader::split(&frame)
                     && let Some(mailbox) = post.mailbox(header.window)
                     && let Some(computation) = mailbox.computation()
                     && computation.serial() == header.serial
+                    && computation.founder() == header.founder
                 {
                     computation.deliver(from, frame);
                 }

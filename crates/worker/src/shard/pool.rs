@@ -1,7 +1,8 @@
 //! Deciding how much to get ready before the close: prepared products, and memory to compute in.
 //!
-//! Any amount is right: a stream that runs out makes more. The aim is that none does, and that little is wasted.
-//! So the pool follows the bids as they arrive, and starts from what the last round was expected to take.
+//! Any amount is right: a stream that runs out makes more, and what a window leaves goes to the next (`stock`). The
+//! pool starts from what the last round was expected to take, and follows the bids as they arrive. When it has all that,
+//! it adds enough for a burst that comes with no warning. So a later round makes about as much as it uses.
 //!
 //! Nothing here can affect what is computed.
 
@@ -17,7 +18,7 @@ use bulkhead_primitives::{Instant, Time};
 use bulkhead_protocol::timing;
 use bulkhead_sharing::Usage;
 use parking_lot::Mutex;
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 use tokio::sync::{mpsc, oneshot};
 
 const REVIEW: Duration = Duration::from_millis(100);
@@ -27,6 +28,63 @@ const CALM_REVIEW: Duration = Duration::from_secs(5);
 const REHEARSAL_GAP: Duration = Duration::from_secs(1);
 /// A product takes a bit for its correction. Our part of it, which is kept for laggards, is the spool's concern.
 const PRODUCTS_A_BYTE: u64 = 8;
+
+/// A burst has so many times the usual bids, in the usual auctions or in as many times more.
+const BURST_FACTOR: usize = 5;
+/// Half a GiB. A rule that takes more for a burst would keep the links busy for minutes on end.
+const BURST_PRODUCTS_MAX: u64 = 1 << 31;
+/// How long after a publication the log usually says where the next window starts, with room for a leader that is down.
+const CONTINUATION_WAIT: Duration = Duration::from_secs(1);
+
+/// The size of one shard of one window.
+#[derive(Clone, Default)]
+struct Load {
+    auctions: usize,
+    /// For each input.
+    bids: Vec<usize>,
+}
+
+impl Load {
+    fn all_bids(&self) -> usize {
+        self.bids.iter().sum()
+    }
+
+    fn is_close_to(&self, other: &Self) -> bool {
+        let is_close = |one: usize, other: usize| one.abs_diff(other) <= one / 8;
+        is_close(self.auctions, other.auctions) && is_close(self.all_bids(), other.all_bids())
+    }
+}
+
+/// What the latest windows of one stage were like.
+#[derive(Clone, Default)]
+pub struct Demand {
+    /// What the last one was expected to use.
+    usage: Usage,
+    /// Of the last two that had bids, by round.
+    loads: BTreeMap<u64, Load>,
+    /// The latest estimate for a burst, and the usual load that it was made from.
+    burst: Option<(Load, Usage)>,
+}
+
+impl Demand {
+    fn note(&mut self, round: u64, load: Load, usage: Usage) {
+        self.usage = usage;
+        self.loads.insert(round, load);
+        if self.loads.len() > 2 {
+            self.loads.pop_first();
+        }
+    }
+
+    /// The smaller of the last two, so that one burst does not call for another on top of it.
+    fn usual_load(&self) -> Option<&Load> {
+        self.loads.values().min_by_key(|load| load.all_bids())
+    }
+}
+
+/// The corrections of so many products take a sixteenth of the memory.
+pub fn products_max(memory_bytes: u64) -> u64 {
+    memory_bytes / 16 * PRODUCTS_A_BYTE
+}
 
 /// How the pool learns of the bids that have come so far.
 pub struct Arrivals<'a> {
@@ -55,12 +113,15 @@ pub async fn fill(clearing: &Clearing, host: Host, computation: &Computation, ar
     let Clearing { live, engine, .. } = clearing;
     let memory_bytes = clearing.effort.memory_bytes;
     let (post, worker) = (&live.post, &live.post.worker);
-    let most_products = memory_bytes / 16 * PRODUCTS_A_BYTE;
+    let most_products = products_max(memory_bytes);
     // With fewer auctions than streams, the later streams get none.
     let busy_streams =
         || u8::try_from(post.listing(&worker.view(), live.window.round).len()).unwrap_or(u8::MAX);
-    let want = |usage: &Usage| {
-        computation.want(&usage.with_products(usage.products().min(most_products)), busy_streams())
+    let want = |usage: &Usage, burst: &Usage| {
+        // Half the room is left for templates that this window's own bids turn out to call for.
+        let burst = burst.with_products(burst.products().min(most_products / 2).min(BURST_PRODUCTS_MAX));
+        let usage = usage.with_products(usage.products().min(most_products));
+        computation.want_with_spare(&usage, &burst, busy_streams());
     };
     let mut forecast = Forecast {
         live,
@@ -76,10 +137,13 @@ pub async fn fill(clearing: &Clearing, host: Host, computation: &Computation, ar
     let ahead = async {
         if let Some(previous) = post.previous(live.window) {
             post.archive.published(previous).await;
-            worker.host.sleep(LULL).await;
+            // If the log is about to have this window go on in the old stock, a new one would be made in vain.
+            let is_founder = computation.founder() == live.window;
+            worker.host.sleep(if is_founder { CONTINUATION_WAIT } else { LULL }).await;
         }
         worker.view.until(|view| post.listing(view, live.window.round).len() > 0).await;
-        let usual = post.usual_usage.lock().get(&live.window.stage).cloned().unwrap_or_default();
+        let usual = post.demand.lock().entry(live.window.stage).or_default().usage.clone();
+        let burst = estimate_burst(live, engine, &host).await;
         let mut wanted = usual.scaled(11, 10);
         let mut reserve = Reserve::default();
         loop {
@@ -88,7 +152,7 @@ pub async fn fill(clearing: &Clearing, host: Host, computation: &Computation, ar
                 // Batches differ in which gates they take, so what any sample took stays wanted.
                 wanted.cover(&forecast.usage.scaled(5, 4));
             }
-            want(&wanted);
+            want(&wanted, &burst);
             // The allocator has kept what the last round used.
             let opened_bits = forecast.usage.opened_bits().saturating_sub(usual.opened_bits());
             reserve.grow(&worker.host, opened_bits.min(memory_bytes / 16)).await;
@@ -101,14 +165,43 @@ pub async fn fill(clearing: &Clearing, host: Host, computation: &Computation, ar
         () = ahead, if !worker.config.cold => {}
     }
     if forecast.bids > 0 {
-        post.usual_usage.lock().insert(live.window.stage, forecast.for_all_bids());
+        let auctions = post.listing(&worker.view(), live.window.round).len();
+        let load = Load { auctions, bids: forecast.arrivals.bids.lock().clone() };
+        let usage = forecast.for_all_bids();
+        post.demand.lock().entry(live.window.stage).or_default().note(live.window.round, load, usage);
     }
 
     // The log now takes a while to agree, and the processors have nothing else to do.
     if forecast.bids == 0 {
         forecast.renew(engine).await;
     }
-    want(&forecast.for_all_bids());
+    want(&forecast.for_all_bids(), &Usage::default());
+}
+
+/// What either kind of burst would take. Longer lists take other templates, so this is no multiple of the usual need.
+async fn estimate_burst(live: &Live, engine: &Engine, host: &Host) -> Usage {
+    let stage = live.window.stage;
+    let demand = live.post.demand.lock().entry(stage).or_default().clone();
+    let Some(usual) = demand.usual_load().cloned() else { return Usage::default() };
+    // Each new estimate has its own mix of templates, and would add those to the stock.
+    if let Some((load, usage)) = demand.burst
+        && load.is_close_to(&usual)
+    {
+        return usage;
+    }
+    let engine = engine.clone();
+    let auctions = usual.auctions;
+    let bids: Vec<_> = usual.bids.iter().map(|bids| BURST_FACTOR * bids).collect();
+    let estimate = move || {
+        let mut usage = Usage::default();
+        for auctions in [auctions, BURST_FACTOR * auctions] {
+            usage.cover(&engine.estimate(auctions, &bids).swap_remove(stage.into()).usage);
+        }
+        usage.scaled(9, 8)
+    };
+    let usage = host.compute(estimate).await;
+    live.post.demand.lock().entry(stage).or_default().burst = Some((usual, usage.clone()));
+    usage
 }
 
 impl Forecast<'_> {

@@ -17,11 +17,12 @@ use super::{
     desk::{self, Handover, Mail},
     record::EncodedRecord,
     results::Edition,
+    stock,
 };
 use crate::{Error, latest::Latest, view::View, wire::Note};
 use bulkhead_host::{DiskError, Task};
 use bulkhead_intake::{Seat, Start};
-use bulkhead_joint::Computation;
+use bulkhead_joint::{Computation, Leftovers};
 use bulkhead_primitives::{Certificate, Signed, Window, codec};
 use bulkhead_protocol::{
     feed::Report,
@@ -46,6 +47,8 @@ pub struct Mailbox {
     pub computation: Mutex<Option<Arc<Computation>>>,
     /// Why there is none, if that will not change by itself.
     pub stall: Mutex<Option<CannotCompute>>,
+    /// The unused products of the window before, if that ended before we knew whether to go on from it.
+    pub leftovers: Mutex<Option<Leftovers>>,
     pub votes: Latest<Votes>,
     pub attestation: Latest<Option<Attestation>>,
     pub publication: Latest<Option<Publication>>,
@@ -84,6 +87,7 @@ pub fn open(post: &Arc<Post>, window: Window, life: Life, start: Start) -> Task 
         handover: Latest::default(),
         computation: Mutex::default(),
         stall: Mutex::default(),
+        leftovers: Mutex::default(),
         votes: Latest::default(),
         attestation: Latest::default(),
         publication: Latest::default(),
@@ -127,6 +131,7 @@ impl Live {
         self.mailbox.progress.update(|progress| progress.recovered = true);
         self.mailbox.desk.send(Mail::Finish).ok();
         desk.await;
+        stock::park_leftovers(&self);
         post.live.update(|live| live.remove(&self.window));
         Ok(())
     }
@@ -180,7 +185,7 @@ impl Live {
         let (post, host) = (&self.post, &self.post.worker.host);
         let Ok(computed) = computed.await else { return pending().await };
         self.count(&computed);
-        let Computed { agreed, results, cleared, bidders, .. } = computed;
+        let Computed { agreed, results, cleared, bidders, continuation, .. } = computed;
         let _reporting = host.spawn(self.clone().report_computed(cleared.clone()));
         let _certifying = host.spawn(self.clone().certify(cleared.clone()));
         let edition = Arc::new(Edition::new(post, results.clone(), bidders.await?));
@@ -204,6 +209,10 @@ impl Live {
         tracing::debug!(shard = %cleared.shard, "published");
         post.archive.announce(Arc::new(Announcement { edition, publication: publication.clone() }));
         self.mailbox.progress.update(|progress| progress.announced = true);
+        // Only now, so that the log is not busy with it while the control nodes sign the head.
+        if let Some(continuation) = continuation {
+            *post.stock_vote.lock() = Some(host.spawn(stock::vote(post.worker.clone(), continuation)));
+        }
         host.sleep(LULL).await;
         let spool = post.worker.spool();
         host.compute(move || EncodedRecord::of(&publication, &agreed, &results, spool)).await

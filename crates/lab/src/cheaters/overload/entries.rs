@@ -49,7 +49,7 @@ fn vary(entry: &mut Entry, serial: u64) {
         Entry::Epoch(epoch) => epoch.signatures.last_mut(),
         Entry::Seal(held) => held.holds.last_mut().map(|hold| &mut hold.signature),
         Entry::MoveClose(wanted) => wanted.reports.last_mut().map(|report| &mut report.signature),
-        Entry::Evidence(_) | Entry::Seat(_) => None,
+        Entry::Evidence(_) | Entry::Seat(_) | Entry::Continuation(_) => None,
     };
     if let Some(Signature(bytes)) = last_signature {
         bytes[32..40].copy_from_slice(&serial.to_le_bytes());

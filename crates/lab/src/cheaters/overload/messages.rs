@@ -166,11 +166,13 @@ pub fn for_notes(insider: &Insider, seen: &Seen, aim: Aim) -> Option<Vec<Bytes>>
     Some(frames)
 }
 
-pub fn for_joint(seen: &Seen, aim: Aim) -> Option<Vec<Bytes>> {
+pub fn for_joint(insider: &Insider, seen: &Seen, aim: Aim) -> Option<Vec<Bytes>> {
     let Some(Message::Joint(mut address, Joint::Block { series, index, .. })) = seen.products else {
         return None;
     };
     address.shard = aim.shard;
+    let deployment = insider.ledger.as_ref()?.deployment(aim.shard.window.deployment)?;
+    address.founder = deployment.stock_cursor(aim.shard, address.serial)?.founder;
     let want = |want| Joint::Block { series, index, part: Part::Want(want) };
     let request = match aim.kind {
         0 => Joint::Hello,

@@ -154,7 +154,7 @@ impl Overload {
                 LinkType::Log => messages::for_log(insider, &self.seen, aim(0)),
                 LinkType::Control => messages::for_control(insider, &self.seen, aim(0)),
                 LinkType::Notes(index) => messages::for_notes(insider, &self.seen, aim(index)),
-                LinkType::Joint(index) => messages::for_joint(&self.seen, aim(index)),
+                LinkType::Joint(index) => messages::for_joint(insider, &self.seen, aim(index)),
             };
             *target.volley.lock() = volley.unwrap_or_default();
         }
