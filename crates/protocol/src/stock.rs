@@ -47,3 +47,111 @@ impl Continuations {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{
+        fixtures::{held_seal, ledger, sign},
+        genesis::{NewEpoch, Unanimous},
+        ledger::{Entry, Ledger, Rejection},
+    };
+    use bulkhead_primitives::Window;
+    use bulkhead_sharing::Template;
+
+    const SERIAL: CircuitsSerial = CircuitsSerial(0);
+
+    fn window(round: u64) -> Window {
+        Window { deployment: 0, round, stage: 0 }
+    }
+
+    fn agree(ledger: &mut Ledger, round: u64) {
+        for signer in 0..5 {
+            ledger
+                .apply(&Entry::Seal(held_seal(ledger, window(round).shard(0), OperatorId(signer))))
+                .unwrap();
+        }
+    }
+
+    /// In the stock of the first window.
+    fn at(groups: u64) -> StockCursor {
+        let mut cursor = StockCursor::founding(window(0));
+        cursor.positions.advance(0, Template::AND, groups);
+        cursor
+    }
+
+    fn vote(ledger: &mut Ledger, signer: u8, round: u64, cursor: StockCursor) -> Result<(), Rejection> {
+        let continuation = Continuation { shard: window(round).shard(0), serial: SERIAL, cursor };
+        ledger.apply(&Entry::Continuation(sign(ledger, OperatorId(signer), continuation)))
+    }
+
+    fn cursor(ledger: &Ledger, round: u64, serial: CircuitsSerial) -> Option<StockCursor> {
+        ledger.deployments()[0].stock_cursor(window(round).shard(0), serial)
+    }
+
+    fn continued() -> Ledger {
+        let mut ledger = ledger(1);
+        agree(&mut ledger, 0);
+        for signer in 0..3 {
+            vote(&mut ledger, signer, 1, at(9)).unwrap();
+        }
+        ledger
+    }
+
+    #[test]
+    fn two_cheaters_can_neither_lower_a_position_nor_keep_the_true_one_out() {
+        let mut ledger = ledger(1);
+        agree(&mut ledger, 0);
+        for (signer, groups) in [(0, 0), (1, 0), (2, 9), (3, 9)] {
+            vote(&mut ledger, signer, 1, at(groups)).unwrap();
+        }
+        assert_eq!(vote(&mut ledger, 0, 1, at(0)), Err(Rejection::Repeated));
+        assert_eq!(cursor(&ledger, 1, SERIAL), Some(StockCursor::founding(window(1))));
+
+        let forged = Continuation { shard: window(1).shard(0), serial: SERIAL, cursor: at(0) };
+        let forged = Signed { signer: OperatorId(5), ..sign(&ledger, OperatorId(0), forged) };
+        assert_eq!(ledger.apply(&Entry::Continuation(forged)), Err(Rejection::Unsigned));
+
+        vote(&mut ledger, 4, 1, at(9)).unwrap();
+        assert_eq!(cursor(&ledger, 1, SERIAL), Some(at(9)));
+    }
+
+    #[test]
+    fn the_cursor_of_an_agreed_window_never_changes() {
+        let mut ledger = ledger(1);
+        assert_eq!(vote(&mut ledger, 0, 1, at(9)), Err(Rejection::OutOfTurn));
+        agree(&mut ledger, 0);
+        for signer in 0..2 {
+            vote(&mut ledger, signer, 1, at(9)).unwrap();
+        }
+        agree(&mut ledger, 1);
+        assert_eq!(vote(&mut ledger, 2, 1, at(9)), Err(Rejection::OutOfTurn));
+        assert_eq!(cursor(&ledger, 1, SERIAL), Some(StockCursor::founding(window(1))));
+    }
+
+    #[test]
+    fn positions_hold_under_their_own_serial_only() {
+        assert_eq!(cursor(&continued(), 1, CircuitsSerial(1)), Some(StockCursor::founding(window(1))));
+    }
+
+    #[test]
+    fn a_forgotten_window_has_no_cursor() {
+        let mut ledger = continued();
+        agree(&mut ledger, 1);
+        assert_eq!(cursor(&ledger, 1, SERIAL), Some(at(9)));
+        ledger.forget_before(window(2));
+        assert_eq!(cursor(&ledger, 1, SERIAL), None);
+    }
+
+    #[test]
+    fn a_stock_ends_with_its_epoch() {
+        let mut ledger = ledger(1);
+        let statement = NewEpoch { epoch: 1, lives: ledger.control_lives(), seeds: Vec::new() };
+        let signatures = (0..7).map(|signer| sign(&ledger, OperatorId(signer), statement.clone()).signature);
+        let signatures = signatures.collect();
+        ledger.apply(&Entry::Epoch(Unanimous { statement, signatures })).unwrap();
+        agree(&mut ledger, 0);
+        agree(&mut ledger, 1);
+        assert!(matches!(vote(&mut ledger, 0, 2, at(9)), Err(Rejection::Invalid(_))));
+    }
+}

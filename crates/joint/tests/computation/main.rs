@@ -9,6 +9,7 @@ mod folded;
 mod limits;
 mod masks;
 mod queues;
+mod stock;
 
 use bulkhead_joint::wire::{Message, Part};
 

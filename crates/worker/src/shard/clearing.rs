@@ -301,7 +301,8 @@ async fn evaluate(
     let results = Arc::new(Results::with_leaves(results, leaves, Carry(carry)));
     let cleared = Cleared { shard, agreed_set, results: results.root(), carry: results.carry.digest() };
     tracing::debug!(%shard, bids, and_gates = cost.and_gates, exchanges = cost.exchanges, "computed");
-    tracing::debug!(%shard, ready, made_ahead, made_late = computation.made_ands() - made_ahead, "products");
+    let made_late = computation.made_ands() - made_ahead;
+    tracing::debug!(%shard, ready, made_ahead, made_late, sent_bytes = host.sent_bytes(), "products");
 
     // Every stream has finished, so these cover all that the window takes. Unused templates keep their positions.
     cursor.positions.merge(&positions);

@@ -291,3 +291,19 @@ impl Reserve {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_burst_is_not_the_usual_load_and_two_are() {
+        let mut demand = Demand::default();
+        for (round, bids, usual) in
+            [(0, 100, 100), (1, 500, 100), (2, 100, 100), (3, 500, 100), (4, 500, 500)]
+        {
+            demand.note(round, Load { auctions: 1, bids: vec![bids] }, Usage::default());
+            assert_eq!(demand.usual_load().map(Load::all_bids), Some(usual));
+        }
+    }
+}
