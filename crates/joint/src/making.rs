@@ -19,6 +19,7 @@ use crate::{
     sent::Sent,
     wire::{Message, Part, Series, Want},
 };
+use bulkhead_host::Spool;
 use bulkhead_primitives::{OperatorId, Signed};
 use bulkhead_sharing::{
     proof::{Answer, Claim},
@@ -74,6 +75,11 @@ impl Retired {
     /// For another window. What is on disk stays behind, since it would keep this window's whole scratch file alive.
     pub fn handed_on(&self) -> Self {
         if self.sent.is_on_disk() { Self::default() } else { Self { stuck: false, ..self.clone() } }
+    }
+
+    /// Charges it to the new window's spool, or forgets it if that has no room.
+    pub fn kept_in(self, spool: &Spool) -> Self {
+        if spool.reserve(self.sent.size_bytes() as u64) { self } else { Self::default() }
     }
 }
 

@@ -126,7 +126,7 @@ impl Pool {
         };
         for ((series, index), leftover) in blocks {
             if index == pool.supply(series).in_the_making.end {
-                pool.supply(series).inherit(leftover);
+                pool.supply(series).inherit(context, leftover);
                 pool.inherited_products += context.shape.of_template(series.template).block_ands();
             }
         }

@@ -41,9 +41,17 @@ impl Sent {
         }
     }
 
+    fn parts(&self) -> impl Iterator<Item = &Spooled> {
+        self.products.iter().chain(&self.claim).chain(&self.answers)
+    }
+
     /// Whether any part of it is.
     pub fn is_on_disk(&self) -> bool {
-        self.products.iter().chain(&self.claim).chain(&self.answers).any(Spooled::is_on_disk)
+        self.parts().any(Spooled::is_on_disk)
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.parts().map(Spooled::size_bytes).sum()
     }
 
     pub fn resend(&self, context: &Context, to: OperatorId, series: Series, index: u32, want: Want) {

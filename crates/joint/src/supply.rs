@@ -52,10 +52,10 @@ impl Supply {
     }
 
     /// Takes the first block that is not started, as an earlier window finished it.
-    pub fn inherit(&mut self, Leftover { corrections, retired }: Leftover) {
+    pub fn inherit(&mut self, context: &Context, Leftover { corrections, retired }: Leftover) {
         let index = self.in_the_making.end;
         self.ready.insert(index, corrections);
-        self.retired.push(Some(retired));
+        self.retired.push(Some(retired.kept_in(&context.spool)));
         self.in_the_making = index + 1..index + 1;
     }
 

@@ -11,7 +11,7 @@
 //! | the QUIC connections of busy bidders | 1/32. Any more stay on TCP | all bidders |
 //! | sheets that wait for their check | 1/32, and one request for each party | all bidders |
 //! | bids as shares | 1/16 | each open window |
-//! | prepared products, and pages touched ahead of the close | 1/16 each | the window that closes next |
+//! | prepared products, and pages touched ahead of the close | 1/16 each | the window that closes next, which inherits the products |
 //! | batches | 1/4, or less if the index of sheets is large | the window that is cleared |
 //!
 //! The last three are parts of what one shard has. The rest is for the sheets' index and the results, which the

@@ -6,11 +6,7 @@
 //!
 //! Nothing here can affect what is computed.
 
-use super::{
-    clearing::Clearing,
-    table::SampleRequest,
-    window::{LULL, Live},
-};
+use super::{clearing::Clearing, stock, table::SampleRequest, window::Live};
 use bulkhead_engine::Engine;
 use bulkhead_host::Host;
 use bulkhead_joint::Computation;
@@ -31,10 +27,8 @@ const PRODUCTS_A_BYTE: u64 = 8;
 
 /// A burst has so many times the usual bids, in the usual auctions or in as many times more.
 const BURST_FACTOR: usize = 5;
-/// Half a GiB. A rule that takes more for a burst would keep the links busy for minutes on end.
+/// A rule that takes more for a burst would keep the links busy for minutes on end.
 const BURST_PRODUCTS_MAX: u64 = 1 << 31;
-/// How long after a publication the log usually says where the next window starts, with room for a leader that is down.
-const CONTINUATION_WAIT: Duration = Duration::from_secs(1);
 
 /// The size of one shard of one window.
 #[derive(Clone, Default)]
@@ -135,12 +129,7 @@ pub async fn fill(clearing: &Clearing, host: Host, computation: &Computation, ar
     };
 
     let ahead = async {
-        if let Some(previous) = post.previous(live.window) {
-            post.archive.published(previous).await;
-            // If the log is about to have this window go on in the old stock, a new one would be made in vain.
-            let is_founder = computation.founder() == live.window;
-            worker.host.sleep(if is_founder { CONTINUATION_WAIT } else { LULL }).await;
-        }
+        stock::until_settled(live, computation).await;
         worker.view.until(|view| post.listing(view, live.window.round).len() > 0).await;
         let usual = post.demand.lock().entry(live.window.stage).or_default().usage.clone();
         let burst = estimate_burst(live, engine, &host).await;

@@ -3,13 +3,30 @@
 //! The log says where each window starts (`bulkhead_protocol::stock`), and that alone picks the masks. Everything here
 //! only saves work: a vote that is lost makes the next window found a new stock, and blocks that are lost are made again.
 
-use super::window::Live;
+use super::window::{LULL, Live};
 use crate::worker::Worker;
-use bulkhead_joint::Leftovers;
+use bulkhead_joint::{Computation, Leftovers};
 use bulkhead_protocol::{feed::Report, ledger::Entry, stock::Continuation};
 use std::{sync::Arc, time::Duration};
 
 const RETRY: Duration = Duration::from_secs(1);
+/// The log is given this part of a period to say where the next window starts, and a second at least.
+const CONTINUATION_WAIT_PARTS: u32 = 8;
+
+/// Waits for the time to prepare: when the window before is over, and the stock is unlikely to change.
+pub async fn until_settled(live: &Live, computation: &Computation) {
+    let post = &live.post;
+    let worker = &post.worker;
+    let Some(previous) = post.previous(live.window) else { return };
+    post.archive.published(previous).await;
+    if computation.founder() != live.window {
+        return worker.host.sleep(LULL).await;
+    }
+    // If the log has this window go on in the old stock, whatever we have made of a new one is in vain.
+    let period = worker.view().deployment(post.deployment).schedule.period;
+    worker.host.sleep(RETRY.max(period / CONTINUATION_WAIT_PARTS)).await;
+    *live.mailbox.leftovers.lock() = None;
+}
 
 /// Submits our continuation until the ledger has it, or has no use for it.
 pub async fn vote(worker: Arc<Worker>, continuation: Continuation) {
@@ -34,8 +51,9 @@ pub fn inherit(live: &Live) -> Option<Leftovers> {
 pub fn park_leftovers(live: &Live) {
     let Some(computation) = live.mailbox.computation() else { return };
     let Some(next) = live.post.mailbox(live.window.next(live.post.program.form.stages)) else { return };
-    let has_inherited = next.computation().is_some_and(|next| next.founder() == computation.founder());
-    if !has_inherited {
+    // There is memory for one stock.
+    let has_stock = |next: Arc<Computation>| next.founder() == computation.founder() || next.made_ands() > 0;
+    if !next.computation().is_some_and(has_stock) {
         *next.leftovers.lock() = Some(computation.leftovers());
     }
 }
