@@ -1,5 +1,7 @@
 # A pool for each template, and circuits for an empty one
 
+Two sets of circuits have since given way to [one](183-one-price-for-a-product.md), and unused products [stay in stock](184-a-stock-that-outlives-the-window.md).
+
 ## The problem
 A block of prepared products serves one template in one stream. `lane` uses about a dozen templates, and which ones depends on the lengths of
 its lists. A stream that finds its pool dry waits one hop more when operators are faulty. And `lane`'s quick circuits take 480 million products,

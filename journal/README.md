@@ -159,3 +159,6 @@ If you read only five, read 01, 40, 71, 100 and 125.
 | [153](153-the-simulator-charges-for-work.md) | The simulator charges for work |
 | [165](165-a-quota-of-ones-own.md) | A quota of one's own |
 | [166](166-memory-is-a-ceiling.md) | Memory is a ceiling |
+| [183](183-one-price-for-a-product.md) | One price for a product |
+| [184](184-a-stock-that-outlives-the-window.md) | A stock that outlives the window |
+| [185](185-how-much-to-keep-in-stock.md) | How much to keep in stock |
