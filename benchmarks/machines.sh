@@ -1,19 +1,24 @@
 #!/bin/bash
-# Plays one round on seven operators' machines, with the bidders on an eighth. See docs/deployment.md.
+# Plays some rounds on seven operators' machines, with the bidders on an eighth. See docs/deployment.md.
 # It connects to no machine: run each step where it says. Each needs this folder tree, with target/site in it.
 #
 #   machines.sh prepare HOST0 ... HOST6       once, before the tree is copied: keys, files and programs
-#   machines.sh workload NAME RULE [ARG...]   likewise; the arguments are generate.py's
+#   machines.sh workload NAME RULE [ARG...]   likewise: four rounds, unless generate.py's arguments say otherwise
 #   machines.sh start N FAULT [cold]          on operator N's machine, on an empty disk
-#   machines.sh play NAME [ARG...]            on the eighth; the arguments are those of `bulkhead run`
+#   machines.sh play NAME [ARG...]            on the eighth, with `bulkhead run`'s arguments; prints each round's figures
 #   machines.sh stop N                        on operator N's machine; prints what the operator cost
 #
 # FAULT is the same on all seven: healthy, dead, slow, lying or stalled. The script knows whose part it is.
+# BINARIES and EXAMPLES name another commit's folders. MBIT is what an operator can send (1000). Every bid that was due
+# MARGIN_MS before the close must be saved (250; give 1000 with loss, or under 1 Gbit/s).
 set -euo pipefail
 root=$(cd "$(dirname "$0")/.." && pwd)
 site=${SITE:-$root/target/site}
 disks=${DISKS:-$site/disks}
 out=${OUT:-$site/out}
+# Root may give a socket any buffer and any congestion control, which an operator's process may not.
+unprivileged=(env)
+if [ $EUID = 0 ]; then unprivileged=(setpriv --bounding-set=-all --inh-caps=-all --no-new-privs); fi
 
 prepare() {
     local operators=()
@@ -21,7 +26,8 @@ prepare() {
     mkdir -p "$site"
     rm -rf "$site/warm" "$site/cold"
     cp "${BINARIES:-$root/target/release}"/{bulkhead,bulkhead-lab} "$site"
-    "$site/bulkhead" configure "$site/warm" --port "${PORT:-7000}" --memory 1000000 "${operators[@]}" >/dev/null
+    cp "${EXAMPLES:-$root/examples}"/*.bh "$site"
+    "$site/bulkhead" configure "$site/warm" --port "${PORT:-7000}" "${operators[@]}" >/dev/null
     cp -r "$site/warm" "$site/cold"
     sed -i 's/^cold = false/cold = true/' "$site"/cold/operator-*/operator.toml
     grep -q '^cold = true' "$site/cold/operator-0/operator.toml"
@@ -30,7 +36,7 @@ prepare() {
 workload() {
     local folder=$site/workloads/$1 rule=$2
     shift 2
-    python3 -B "$root/acceptance/generate.py" "$folder" --rule "$rule" --seed $RANDOM --margin-ms 100 "$@"
+    python3 -B "$root/acceptance/generate.py" "$folder" --rule "$rule" --seed $RANDOM --margin-ms 100 --rounds 4 "$@"
     python3 -B "$root/acceptance/realtime.py" "$folder"
 }
 
@@ -55,7 +61,7 @@ start() {
     local config=$home/operator-$number/operator.toml
     for part in control worker; do
         BULKHEAD_LOG=info,bulkhead_worker::shard=debug \
-            "$program" $part --config "$config" "${misconduct[@]}" >"$out/$part-$number.log" 2>&1 </dev/null &
+            "${unprivileged[@]}" "$program" $part --config "$config" "${misconduct[@]}" >"$out/$part-$number.log" 2>&1 </dev/null &
         echo $! >>"$home/processes"
     done
     if $is_doomed; then die_once_deployed "$number" >/dev/null 2>&1 </dev/null & fi
@@ -78,11 +84,14 @@ play() {
     shift
     rule=$(python3 -c 'import json, sys; print(json.load(sys.stdin)["program"])' <"$folder/workload.json")
     chmod 600 "$site/warm/admin.key"
-    "$site/bulkhead" run "$root/examples/$rule.bh" "$folder" --out "$disks/run" --cluster "$site/warm/cluster.toml" \
-        --window 60 --for-rtt-ms "${RTT_MS:-60}" --for-mbit 1000 "$@"
+    local network=(--for-mbit "${MBIT:-1000}")
+    # An older release does not measure the round trip, and would compile for a local network.
+    if [[ $("$site/bulkhead" run --help) != *--any-network* ]]; then network+=(--for-rtt-ms "${RTT_MS:-60}"); fi
+    "${unprivileged[@]}" "$site/bulkhead" run "$site/$rule.bh" "$folder" --out "$disks/run" \
+        --cluster "$site/warm/cluster.toml" --window 60 "${network[@]}" "$@"
     mkdir -p "$out"
     cp "$disks/run/report.json" "$out"
-    python3 -B "$root/benchmarks/measure.py" "$folder" "$disks/run"
+    python3 -B "$root/benchmarks/measure.py" "$folder" "$disks/run" "${MARGIN_MS:-250}"
 }
 
 stop() {
@@ -104,5 +113,5 @@ stop() {
 
 case ${1:-} in
     prepare | workload | start | play | stop) "$@" ;;
-    *) sed -n '2,11s/^# \?//p' "$0" >&2 && exit 2 ;;
+    *) sed -n '2,13s/^# \?//p' "$0" >&2 && exit 2 ;;
 esac

@@ -5,6 +5,7 @@ import json
 import os
 import resource
 import shutil
+import statistics
 import subprocess
 import sys
 import time
@@ -227,15 +228,22 @@ def in_the_clear(bulkhead, program, workload, results):
 
 
 def main():
-    """measure.py WORKLOAD OUT checks a run of 60 s that was made by other means, as machines.sh makes them."""
-    workload, out = map(Path, sys.argv[1:])
+    """measure.py WORKLOAD OUT [MARGIN_MS] checks a run with windows of 60 s that was made by other means, as machines.sh makes them."""
+    workload, out = map(Path, sys.argv[1:3])
+    margin_ms = int(sys.argv[3]) if len(sys.argv) > 3 else 250
     report = json.loads((out / "report.json").read_text())
-    case = Case(json.loads((workload / "workload.json").read_text())["program"], WINDOW)
+    case = Case(json.loads((workload / "workload.json").read_text())["program"], WINDOW, margin_ms=margin_ms)
     try:
         # The two that machines.sh may have told to lie.
         check(case, FAULTS["lying"].split(), workload, out, report)
     except Refused as reason:
         sys.exit(f"REFUSED: {reason}")
+    waits = []
+    for number, figures in enumerate(report["rounds"]):
+        waits.append(figures["close_to_result_ms"]["p99"])
+        print(f"round {number}: result_ms={waits[-1]:g} receipt_ms={figures['receipt_ms']['p99']:g} saved={figures['bids_saved']}")
+    if len(waits) > 1:
+        print(f"after the first round: median result_ms={statistics.median(waits[1:]):g}, worst {max(waits[1:]):g}")
     print(f"counts: result_ms={report['close_to_result_ms']['p99']:g} receipt_ms={report['receipt_ms']['p99']:g}")
 
 

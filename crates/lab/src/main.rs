@@ -1,5 +1,5 @@
 use bulkhead::commands::{control, folder, keygen, worker};
-use bulkhead_lab::{hostile, run, simulate};
+use bulkhead_lab::{hostile, relay, run, simulate};
 use clap::Parser;
 use std::process::ExitCode;
 
@@ -13,6 +13,7 @@ enum Command {
     Run(Box<run::Arguments>),
     Simulate(simulate::command::Arguments),
     Hostile(hostile::Arguments),
+    Relay(relay::Arguments),
     /// Runs a control node, as `bulkhead control` does, with faults of its own
     Control {
         #[command(flatten)]
@@ -42,6 +43,7 @@ fn main() -> ExitCode {
         Command::Run(arguments) => run::run(*arguments),
         Command::Simulate(arguments) => simulate::command::run(arguments),
         Command::Hostile(arguments) => hostile::run(arguments),
+        Command::Relay(arguments) => relay::run(arguments),
         Command::Control { product, misconduct } => {
             misconduct.adopt(false).and_then(|wrap| control::run_on(product, wrap))
         }
