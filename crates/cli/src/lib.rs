@@ -10,6 +10,7 @@ mod cost;
 mod deployment;
 pub mod files;
 pub mod home;
+mod links;
 mod network;
 mod node;
 mod playground;

@@ -32,11 +32,12 @@ mod real;
 mod spool;
 mod task;
 
+pub use bulkhead_primitives::link::Transport;
 pub use contain::Panic;
 pub use dial::{Dial, Event, Events};
 pub use fair::FairQueue;
 pub use journal::{DiskError, Journal};
-pub use link::{Incoming, Limits, Link, LinkKind, LinkReport, Listener, Receiver, Transport};
+pub use link::{Incoming, Limits, Link, LinkKind, LinkReport, Listener, Receiver};
 pub use link_budget::{Charge, LinkBudget};
 pub use mesh::{Inbox, Mesh};
 pub use outbox::Sender;

@@ -4,7 +4,10 @@ use crate::{
     Charge, Host, LinkBudget, Sender,
     backend::{Acceptor, Connection, Reader},
 };
-use bulkhead_primitives::{PublicKey, SecretKey, codec};
+use bulkhead_primitives::{
+    PublicKey, Roster, SecretKey, codec,
+    link::{LinkStatus, Transport},
+};
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use std::{future::poll_fn, io, time::Duration};
@@ -94,14 +97,6 @@ pub struct LinkReport {
     /// On TCP, that of the handshake.
     pub round_trip: Duration,
     pub transport: Transport,
-}
-
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub enum Transport {
-    /// Within one machine, or where UDP does not get through.
-    Tcp { congestion_control: String },
-    /// The counts are since the link began. It sends at most its window in a round trip.
-    Quic { sent_packets: u64, lost_packets: u64, window_bytes: u64 },
 }
 
 /// A connection. It lasts until it breaks or its receiver is dropped.
@@ -249,6 +244,20 @@ impl Host {
     /// The links that this process has dialled to other operators, and that are up.
     pub fn links(&self) -> Vec<LinkReport> {
         self.backends().network.links()
+    }
+
+    /// The same, summed up so that the list does not grow with the number of shards.
+    pub fn link_statuses(&self, roster: &Roster) -> Vec<LinkStatus> {
+        let mut statuses = Vec::<LinkStatus>::new();
+        for LinkReport { peer, kind, round_trip, transport } in self.links() {
+            let Some(peer) = roster.operator(&peer) else { continue };
+            let round_trip_us = round_trip.as_micros() as u64;
+            let status = LinkStatus { peer, kind: kind.alpn().into(), round_trip_us, transport };
+            if !statuses.iter_mut().any(|known| known.absorb(&status)) {
+                statuses.push(status);
+            }
+        }
+        statuses
     }
 
     /// Listens as `key` at `"host:port"`. Port 0 is any free one.

@@ -6,6 +6,7 @@ pub mod codec;
 mod digest;
 pub mod encryption;
 mod keys;
+pub mod link;
 pub mod merkle;
 mod names;
 mod outcome;

@@ -10,7 +10,7 @@ use crate::{
     genesis::{Genesis, Unanimous},
     motion::Motion,
 };
-use bulkhead_primitives::{DeploymentId, Digest, Epoch, OperatorId, Window};
+use bulkhead_primitives::{DeploymentId, Digest, Epoch, OperatorId, Window, link::LinkStatus};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -84,6 +84,8 @@ pub struct Status {
     pub peers: Vec<PeerStatus>,
     /// To the slowest of the nearest quorum, with passing delays left out. `None` until so many peers have answered.
     pub round_trip_us: Option<u64>,
+    /// The control node's own.
+    pub links: Vec<LinkStatus>,
     pub workers: Vec<WorkerStatus>,
     pub deployments: Vec<DeploymentStatus>,
     /// The serial numbers of motions that this operator approves and the log has not enacted, each with the
@@ -139,6 +141,7 @@ pub struct WorkerStatus {
     pub serving: u64,
     pub counters: Counters,
     pub computing: Computing,
+    pub links: Vec<LinkStatus>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -150,10 +153,19 @@ pub struct DeploymentStatus {
     pub open: Window,
     /// When it closes, in microseconds of Unix time; `None` if it is closed by hand.
     pub closes: Option<u64>,
-    /// How much later than by the schedule that is, because of an outage.
+    /// From one close to the next; 0 if they are by hand.
+    pub period_ms: u64,
+    /// How much later than by the schedule it closes, because of an outage.
     pub close_moved_ms: u64,
     /// Set once the deployment is retired. After this round, `open` is a window that will never open.
     pub last_round: Option<u64>,
     pub auctions: u64,
     pub published: Option<Window>,
+}
+
+impl DeploymentStatus {
+    /// Whether it is retired, and the inputs of its last round are agreed.
+    pub fn is_over(&self) -> bool {
+        self.last_round.is_some_and(|last| last < self.open.round)
+    }
 }

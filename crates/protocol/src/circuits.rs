@@ -62,6 +62,8 @@ pub struct Computing {
     pub stalls: Vec<Stall>,
     /// For each shard that this process has computed.
     pub costs: Vec<(DeploymentId, u16, Cost)>,
+    /// For each shard that has had bids here, the bytes that a window like its latest ones sends to each peer.
+    pub demands: Vec<(DeploymentId, u16, u64)>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -12,7 +12,9 @@ use crate::{
     results::{Attestation, Cleared, Publication},
     seal::HeldSeal,
 };
-use bulkhead_primitives::{Certificate, DeploymentId, Digest, Epoch, OperatorId, Shard, Window};
+use bulkhead_primitives::{
+    Certificate, DeploymentId, Digest, Epoch, OperatorId, Shard, Window, link::LinkStatus,
+};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -95,6 +97,8 @@ pub enum Report {
     Alive(Counters),
     /// Once a second, and whenever a window has been computed.
     Computing(Computing),
+    /// Once a second.
+    Links(Vec<LinkStatus>),
     /// All the seals that one shard still lacks, for the next block if this operator leads it. Sent once.
     Seals(Vec<HeldSeal>),
 }

@@ -181,6 +181,7 @@ impl Follower {
             rummaging: Default::default(),
             counters: Default::default(),
             costs: Default::default(),
+            demands: Default::default(),
             refusals: Default::default(),
             failures: failed,
         });

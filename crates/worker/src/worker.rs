@@ -8,7 +8,7 @@ use crate::{
     view::View,
 };
 use bulkhead_host::{Host, Sender, Spool, Task};
-use bulkhead_primitives::{DeploymentId, OperatorId, Roster, SecretKey, Signed, Statement, codec};
+use bulkhead_primitives::{DeploymentId, OperatorId, Roster, SecretKey, Shard, Signed, Statement, codec};
 use bulkhead_protocol::{
     circuits::{Computing, Cost, Stall},
     feed::{Counters, Report},
@@ -45,6 +45,8 @@ pub struct Worker {
     pub counters: Mutex<Counters>,
     /// For each shard, what the windows that this process has computed took.
     pub costs: Mutex<BTreeMap<(DeploymentId, u16), Cost>>,
+    /// For the latest windows of each shard, the bytes that they are expected to send to each peer.
+    pub demands: Mutex<BTreeMap<Shard, u64>>,
     /// The shards whose program this release cannot run at all, and why.
     pub refusals: Mutex<BTreeMap<(DeploymentId, u16), String>>,
     pub failures: mpsc::UnboundedSender<Error>,
@@ -108,7 +110,28 @@ impl Worker {
     pub fn report_computing(&self) {
         let costs =
             self.costs.lock().iter().map(|(&(deployment, index), &cost)| (deployment, index, cost)).collect();
-        self.report(&Report::Computing(Computing { stalls: self.stalls(), costs }));
+        self.report(&Report::Computing(Computing { stalls: self.stalls(), costs, demands: self.demands() }));
+    }
+
+    pub fn note_demand(&self, shard: Shard, bytes_a_peer: u64) {
+        let mut demands = self.demands.lock();
+        // Two rounds take bids at once, and only the one before them shows how many bids a whole round has.
+        demands.retain(|old, _| {
+            let is_same_series = old.window.deployment == shard.window.deployment && old.index == shard.index;
+            !is_same_series || old.window.round + 2 >= shard.window.round
+        });
+        demands.insert(shard, bytes_a_peer);
+    }
+
+    /// The largest for each shard that is still here.
+    fn demands(&self) -> Vec<(DeploymentId, u16, u64)> {
+        let mut largest = BTreeMap::new();
+        for (shard, &bytes) in &*self.demands.lock() {
+            let most = largest.entry((shard.window.deployment, shard.index)).or_insert(bytes);
+            *most = bytes.max(*most);
+        }
+        largest.retain(|&(deployment, index), _| self.post(deployment, index).is_some());
+        largest.into_iter().map(|((deployment, index), bytes)| (deployment, index, bytes)).collect()
     }
 
     fn stalls(&self) -> Vec<Stall> {
@@ -130,6 +153,7 @@ impl Worker {
             self.report_serving();
             self.report(&Report::Unstored(self.posts().iter().map(|post| post.first_unstored()).collect()));
             self.report_computing();
+            self.report(&Report::Links(self.host.link_statuses(&self.roster)));
             self.press_evidence();
             self.host.sleep(timing::HEARTBEAT).await;
         }

@@ -1,4 +1,4 @@
-use crate::{access::Operators, network};
+use crate::{access::Operators, links, network};
 use anyhow::{Result, bail};
 use bulkhead_primitives::{Time, Window};
 use bulkhead_protocol::{
@@ -84,6 +84,9 @@ fn describe(status: &Status, now: Time) -> Vec<String> {
     if let Some(measured) = measured {
         line("network", format!("round trips of {} measured", network::milliseconds(measured)));
     }
+    for text in links::describe(&status.links) {
+        line("links", format!("control: {text}"));
+    }
     for program in &status.deployments {
         line("program", deployment(program, now));
         line("circuits", format!("{}: {}", program.name, describe_circuits(&program.circuits)));
@@ -94,10 +97,16 @@ fn describe(status: &Status, now: Time) -> Vec<String> {
     for process in &status.workers {
         line("worker", worker(process));
         if process.alive {
+            for text in links::describe(&process.links) {
+                line("links", format!("{}: {text}", process.address));
+            }
             for stall in &process.computing.stalls {
                 line("STALLED", describe_stall(status, &process.address, stall));
             }
         }
+    }
+    for warning in links::outlooks(status).iter().filter_map(links::Outlook::warning) {
+        line("POOR LINK", warning);
     }
     status
         .motions
@@ -201,8 +210,7 @@ pub fn describe_circuits(Circuits { serial, hash, network }: &Circuits) -> Strin
 
 fn retuning(program: &DeploymentStatus, measured: Duration) -> Option<String> {
     let declared = program.circuits.network.round_trip();
-    let is_over = program.last_round.is_some_and(|last| last < program.open.round);
-    if is_over || !network::are_far_apart(declared, measured) {
+    if program.is_over() || !network::are_far_apart(declared, measured) {
         return None;
     }
     Some(format!(

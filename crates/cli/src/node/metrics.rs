@@ -1,6 +1,8 @@
 //! A node's status as Prometheus metrics. All of it is public, or about the node alone: no bid is in reach.
 
 use super::Reading;
+use crate::links;
+use bulkhead_primitives::link::{LinkStatus, Transport};
 use bulkhead_protocol::{
     admin::{DeploymentStatus, PeerStatus, Phase, Status},
     feed::Counters,
@@ -31,8 +33,74 @@ impl Page {
     ) {
         self.heading(name, help);
         for (key, value) in values {
+            self.sample(name, &[(label, &key)], value);
+        }
+    }
+
+    fn sample(&mut self, name: &str, labels: &[(&str, &str)], value: impl Display) {
+        let mut pairs = Vec::new();
+        for (label, key) in labels {
             let key = key.replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n");
-            writeln!(self.0, "bulkhead_{name}{{{label}=\"{key}\"}} {value}").ok();
+            pairs.push(format!("{label}=\"{key}\""));
+        }
+        writeln!(self.0, "bulkhead_{name}{{{}}} {value}", pairs.join(",")).ok();
+    }
+
+    /// For the links of the control node, and of each worker that reports.
+    fn each_link(&mut self, name: &str, help: &str, status: &Status, read: fn(&LinkStatus) -> Option<f64>) {
+        self.heading(name, help);
+        let mut processes = vec![("control", &status.links)];
+        for worker in status.workers.iter().filter(|worker| worker.alive) {
+            processes.push((&worker.address, &worker.links));
+        }
+        for (process, its_links) in processes {
+            for link in its_links {
+                let Some(value) = read(link) else { continue };
+                let peer = link.peer.0.to_string();
+                let transport = links::transport_name(link);
+                let labels = [
+                    ("process", process),
+                    ("operator", &peer),
+                    ("kind", &link.kind),
+                    ("transport", &transport),
+                ];
+                self.sample(name, &labels, value);
+            }
+        }
+    }
+
+    fn links(&mut self, status: &Status) {
+        let help = "A link's round trip. On TCP, that of its handshake.";
+        self.each_link("link_round_trip_seconds", help, status, |link| Some(link.round_trip_us as f64 / 1e6));
+        self.each_link("link_sent_packets_total", "Packets sent by QUIC.", status, |link| {
+            match link.transport {
+                Transport::Quic { sent_packets, .. } => Some(sent_packets as f64),
+                Transport::Tcp { .. } => None,
+            }
+        });
+        self.each_link("link_lost_packets_total", "Packets that QUIC has lost.", status, |link| {
+            match link.transport {
+                Transport::Quic { lost_packets, .. } => Some(lost_packets as f64),
+                Transport::Tcp { .. } => None,
+            }
+        });
+        self.each_link(
+            "link_congestion_window_bytes",
+            "What QUIC may send in one round trip.",
+            status,
+            |link| match link.transport {
+                Transport::Quic { window_bytes, .. } => Some(window_bytes as f64),
+                Transport::Tcp { .. } => None,
+            },
+        );
+
+        let name = "link_share_of_period";
+        self.heading(name, "The time that a link would take over a window, as a share of the period. Above 1, rounds pile up.");
+        for outlook in links::outlooks(status) {
+            let peer = outlook.peer.0.to_string();
+            let labels =
+                [("process", outlook.worker), ("operator", &peer), ("deployment", &outlook.deployment.name)];
+            self.sample(name, &labels, outlook.share_of_window);
         }
     }
 }
@@ -99,6 +167,7 @@ pub fn of_control(status: &Status) -> Reading {
         "worker",
         workers().map(|(key, it)| (key, it.serving)),
     );
+    page.links(status);
     Reading { ready, metrics: page.0 }
 }
 
@@ -120,4 +189,21 @@ pub fn of_worker(ready: bool, counters: &Counters) -> Reading {
         counters.shards_adopted,
     );
     Reading { ready, metrics: page.0 }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_poor_link_and_one_that_stayed_on_tcp_show_in_the_metrics() {
+        let metrics = of_control(&links::tests::with_one_poor_link()).metrics;
+        for sample in [
+            r#"bulkhead_link_share_of_period{process="a:7001",operator="2",deployment="lane"} 2.01"#,
+            r#"bulkhead_link_share_of_period{process="a:7001",operator="1",deployment="lane"} 0.03"#,
+            r#"operator="3",kind="bulkhead-joint/1",transport="TCP (cubic)"} 0.06"#,
+        ] {
+            assert!(metrics.contains(sample), "{sample} is not in\n{metrics}");
+        }
+    }
 }

@@ -93,6 +93,7 @@ impl Node {
             log_pending: log.pending_entries as u64,
             peers: log.peers.iter().map(peer).collect(),
             round_trip_us: log.round_trip.map(|span| span.as_micros() as u64),
+            links: self.seat.host.link_statuses(self.ledger.roster()),
             workers: self.workers_status(),
             deployments: self
                 .ledger
@@ -119,6 +120,7 @@ impl Node {
             circuits: deployment.circuits(),
             open,
             closes: Some(last_close).filter(|close| *close != Time::NEVER).map(|close| close.unix_micros),
+            period_ms: deployment.schedule.period.as_millis() as u64,
             close_moved_ms: last_close.since(scheduled).as_millis() as u64,
             last_round: deployment.last_round(),
             auctions: deployment.auctions(open.round).len() as u64,

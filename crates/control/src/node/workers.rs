@@ -10,7 +10,9 @@ use crate::{
     placement::{Health, Layout, Mover, Post, Survey},
     vault::Contents,
 };
-use bulkhead_primitives::{DeploymentId, Digest, Epoch, Instant, OperatorId, Window, codec};
+use bulkhead_primitives::{
+    DeploymentId, Digest, Epoch, Instant, OperatorId, Window, codec, link::LinkStatus,
+};
 use bulkhead_protocol::{
     admin::WorkerStatus,
     circuits::Computing,
@@ -51,6 +53,7 @@ struct Worker {
     serving: BTreeSet<Post>,
     counters: Counters,
     computing: Computing,
+    links: Vec<LinkStatus>,
 }
 
 impl Worker {
@@ -109,6 +112,7 @@ impl Workers {
                 serving: BTreeSet::new(),
                 counters: Counters::default(),
                 computing: Computing::default(),
+                links: Vec::new(),
             });
             self.all.len() - 1
         })
@@ -266,6 +270,7 @@ impl Node {
                 }
             }
             Some(Report::Computing(computing)) => worker.computing = computing,
+            Some(Report::Links(links)) => worker.links = links,
             Some(Report::Serving(posts)) => {
                 worker.serving = posts.into_iter().collect();
                 if !worker.serving.is_subset(&self.vault.contents.served) {
@@ -436,6 +441,7 @@ impl Node {
                 shards,
                 counters: worker.counters,
                 computing: worker.computing.clone(),
+                links: worker.links.clone(),
             }
         };
         self.workers.all.iter().map(describe).collect()

@@ -231,6 +231,9 @@ impl Forecast<'_> {
                     .await
             }
         };
+        // A product takes one bit to prepare. Openings may be folded to half of this.
+        let bits_a_peer = self.usage.products().saturating_add(self.usage.opened_bits());
+        post.worker.note_demand(self.live.window.shard(post.index), bits_a_peer / 8);
         self.bids = total;
         self.made_at = post.worker.host.now();
     }
