@@ -61,7 +61,7 @@ class Machine:
         self.tun = os.open("/dev/net/tun", os.O_RDWR)
         fcntl.ioctl(self.tun, TUNSETIFF, struct.pack("16sH22x", self.device.encode(), IFF_TUN_WITHOUT_HEADER))
         # The device's own queue is long, so that packets are dropped where the relay counts them.
-        move = f"ip link set {self.device} mtu 1500 txqueuelen 50000 netns {self.holder.pid}"
+        move = f"ip link set {self.device} mtu 1500 txqueuelen 10000 netns {self.holder.pid}"
         subprocess.run(move.split(), check=True)
         self.run("ip", "link", "set", "lo", "up")
         self.run("ip", "address", "add", f"{self.address}/24", "dev", self.device)

@@ -86,6 +86,8 @@ deploy lane
 all_serve 2 {0..6}
 round lane 0
 as 0 status
+shows 0 "round trips of"
+eventually shows 0 "127.0.0.1:17401: TCP"
 curl -sf http://127.0.0.1:17490/{health,ready} http://127.0.0.1:17491/ready
 eventually sh -c "curl -sf http://127.0.0.1:17490/metrics | grep 'published_rounds{deployment=\"lane\"} 1'"
 curl -sf http://127.0.0.1:17491/metrics | grep '^bulkhead_and_gates_total'

@@ -184,6 +184,31 @@ fn a_deployment_moves_to_a_new_release_and_back_in_mid_computation_with_its_stat
     assert!(!seen.lock().senders.contains(&(6, CircuitsSerial(1))));
 }
 
+/// What the workers say that `lane`'s first window took, if its circuits are moved to this network beforehand.
+fn exchanges_after_moving_to(network: Network) -> u64 {
+    let exchanges = Mutex::new(0);
+    run(0, scenario(include_str!("../../../examples/lane.bh")), async |cluster| {
+        move_to(cluster, CIRCUITS_HASH, network).await;
+        let read = |status: &Status| {
+            let computing = &status.workers.first()?.computing;
+            // This is what `status` holds against each link.
+            computing.demands.iter().find(|(.., bytes)| *bytes > 0)?;
+            Some(computing.costs.first()?.2.exchanges)
+        };
+        let agreed = cluster.admin.agreed(read).await;
+        *exchanges.lock() = agreed;
+    });
+    exchanges.into_inner()
+}
+
+/// The bidders go on signing the program's first hash, which has the compiler's network in it.
+#[test]
+fn a_motion_retunes_the_circuits_of_a_program_that_was_compiled_for_a_local_network() {
+    let local = exchanges_after_moving_to(Network { round_trip_micros: 1_000, megabits_per_second: 10_000 });
+    let apart = exchanges_after_moving_to(APART);
+    assert!(apart < local, "{apart} exchanges when tuned for 60 ms, and {local} for 1 ms");
+}
+
 /// Keeps operators 3 and 4 from getting the second window's last vectors under serial 0.
 struct WithholdEnding {
     /// For each stream, the index of its last vector.

@@ -1,10 +1,12 @@
 //! The product's commands, against real operators that are 60 ms apart.
 #![allow(clippy::unwrap_used)]
 
+use bulkhead_client::Admin;
 use bulkhead_harness::local::{Launcher, Layout, LocalCluster, Size, make_key};
+use bulkhead_host::{LinkKind, Runtime, Threads};
 use bulkhead_lab::run::{ORDERS_VARIABLE, Orders};
-use bulkhead_primitives::Committee;
-use bulkhead_protocol::{circuits::Network, operator::Policy};
+use bulkhead_primitives::{Committee, link::LinkStatus};
+use bulkhead_protocol::{admin::Status, circuits::Network, operator::Policy};
 use bulkhead_workload::Tidewater;
 use clap::Parser;
 use std::{fs, path::Path, process::Command, sync::Arc, thread, time::Duration};
@@ -31,15 +33,17 @@ fn bulkhead(folder: &Path, words: &str) -> anyhow::Result<()> {
     bulkhead::Arguments::parse_from(line.split(' ')).command.run()
 }
 
-/// The network of each deployment, in the order in which they were made.
-fn deployed_networks(folder: &Path, cluster: &LocalCluster) -> Vec<Network> {
-    let runtime = bulkhead_host::Runtime::new(bulkhead_host::Threads { light: 1, heavy: 1 }).unwrap();
+/// What three operators agree on.
+fn agreed<T: PartialEq>(folder: &Path, cluster: &LocalCluster, read: impl Fn(&Status) -> Option<T>) -> T {
+    let runtime = Runtime::new(Threads { light: 1, heavy: 1 }).unwrap();
+    let host = runtime.host_without_disk();
     let key = bulkhead::files::read_key(&folder.join("admin.key")).unwrap();
-    let admin =
-        bulkhead_client::Admin::of_all(&runtime.host_without_disk(), cluster.cluster(), &key).unwrap();
-    runtime.block_on(
-        admin.agreed(|status| Some(status.deployments.iter().map(|it| it.circuits.network).collect())),
-    )
+    let admin = Admin::of_all(&host, cluster.cluster(), &key).unwrap();
+    runtime.block_on(host.timeout(Duration::from_secs(120), admin.agreed(read))).unwrap()
+}
+
+fn reaches_all_peers(links: &[LinkStatus], kind: LinkKind) -> bool {
+    links.iter().filter(|link| link.kind == kind.alpn()).count() == 6
 }
 
 #[test]
@@ -71,9 +75,17 @@ fn no_command_compiles_for_a_local_network_when_the_operators_are_far_apart() {
     traffic.generate(&program.interface).unwrap().write(&folder.join("bids")).unwrap();
     bulkhead(folder, &format!("run {LANE} {here}/bids --out {here}/out")).unwrap();
 
-    let networks = deployed_networks(folder, &cluster);
+    let networks = agreed(folder, &cluster, |status| {
+        Some(Vec::from_iter(status.deployments.iter().map(|it| it.circuits.network)))
+    });
     assert_eq!(networks[0], Network { round_trip_micros: 70_000, megabits_per_second: 500 });
     assert_eq!(networks[1].round_trip_micros, 1_000);
     assert!(networks[2].round_trip_micros >= 60_000, "`run` compiled for {:?}", networks[2]);
     assert_eq!(networks[2].megabits_per_second, 1_000);
+
+    // Each process says what its links got. Two deployments are still running, and their links are summed up.
+    agreed(folder, &cluster, |status| {
+        let has_joint_links = reaches_all_peers(&status.workers.first()?.links, LinkKind::Joint);
+        (has_joint_links && reaches_all_peers(&status.links, LinkKind::Log)).then_some(())
+    });
 }
