@@ -162,3 +162,5 @@ If you read only five, read 01, 40, 71, 100 and 125.
 | [183](183-one-price-for-a-product.md) | One price for a product |
 | [184](184-a-stock-that-outlives-the-window.md) | A stock that outlives the window |
 | [185](185-how-much-to-keep-in-stock.md) | How much to keep in stock |
+| [188](188-rest-when-idle.md) | Rest when idle |
+| [189](189-bidders-sockets-are-not-polled.md) | Bidders' sockets are not polled |
