@@ -50,4 +50,4 @@ again for a peer that asks. A frame names its stock's founder, since a worker ma
 
 ## What checks it
 The simulator's ledger of masks sees every use. With three cheaters voting for zero it reports a mask on two values, and with two it does not. A start that is one group too low shows
-too. The planted bug `positions-from-zero` leaves a window's own use out of its vote.
+too. The planted bug `positions-from-zero` leaves a window's own use out of its vote, and five of the six staged tests of the stock then find masks on two values.

@@ -31,6 +31,9 @@ include intake, results and proofs. The bids were sent in the first three quarte
 A normal round was about 730 MB before. The stock stood at 880M products, which is 220 MB of memory with what is kept for laggards. The burst's bids came in
 time for the rehearsals to see them, so this run does not show a burst that is wholly unannounced.
 
+With two dead and windows of 20 s, the rounds took 256, 398, 155 and 148 MB. A fifth with 5 times the auctions used 438M products, made none after the agreement, and
+took 303 MB. Its bids came early too. The largest operator's memory peaked at 1.2 GiB in both runs.
+
 | `capacity`, healthy, windows of 45 s | products used | made ahead | made after the agreement | MB sent |
 | --- | --- | --- | --- | --- |
 | first round | 1,034M | 1,699M | 0 | 1,765 |
@@ -40,6 +43,10 @@ time for the rehearsals to see them, so this run does not show a burst that is w
 | fifth | 1,028M | 1,134M | 0 | 1,343 |
 
 Its stock stood at 3,190M, so the cap holds it to three normal rounds.
+
+**We hoped for 30 MB for a round of 20 auctions of `capacity`, and missed that by far.** With two lying, five rounds took 376, 36, 114, 153 and 132 MB, and each made
+products after the agreement, since clearing took up most of its 10 s window. A stock cannot help: `explain` puts what those circuits take at 126 MB. So few
+lanes leave most of each group of 1,536 gates empty, and the cost model does not count that. It is the circuits that must change.
 
 ## What it costs
 The stock is filled once for each epoch of seeds, which is a day, and again after new circuits or when three votes miss the log. A deployment whose windows
