@@ -120,14 +120,17 @@ impl Context {
 
     /// Returns the frame.
     pub fn broadcast(&self, message: &Message) -> Bytes {
+        self.multicast(message, |_| true)
+    }
+
+    /// The peers that are left out may still ask for it.
+    pub fn multicast(&self, message: &Message, is_for: impl Fn(OperatorId) -> bool) -> Bytes {
         let frame = self.frame(message);
         // Each operator starts with its next neighbour, so that nobody is always served last.
         let (earlier, later) =
             (self.peers().filter(|&peer| peer < self.me), self.peers().filter(|&peer| peer > self.me));
         for peer in later.chain(earlier) {
-            // A round waits for its vectors, and they fill our link. A proven cheater can ask for them later.
-            let can_wait = matches!(message, Message::Vector { .. }) && self.is_named(peer);
-            if !can_wait {
+            if is_for(peer) {
                 self.sink.send(peer, frame.clone());
             }
         }

@@ -20,6 +20,8 @@ const VECTOR_OVERHEAD_BYTES: usize = 512;
 const MOST_ASKED_AT_ONCE: u8 = 16;
 /// For so many openings, vectors that come too late to be used are still checked for lies.
 const AUDIT_LAG: usize = 8;
+/// After so many ticks without an opening, the stream is over or cannot do without the named operators.
+const STALLED_TICKS: u32 = 10;
 
 /// How many vectors of one layer are sent before the first of them is opened.
 ///
@@ -103,12 +105,14 @@ pub struct Exchange {
     /// The openings just before `next`.
     settled: VecDeque<Settled>,
     next_at_last_tick: u32,
+    /// Ticks in a row without an opening, since the stream began. Once it reaches [`STALLED_TICKS`] it stays there.
+    idle_ticks: u32,
 }
 
 impl Exchange {
     pub fn new(stream: u8) -> Self {
         let (sent, peers, settled) = Default::default();
-        Self { stream, sent, next: 0, waiting: None, peers, settled, next_at_last_tick: 0 }
+        Self { stream, sent, next: 0, waiting: None, peers, settled, next_at_last_tick: 0, idle_ticks: 0 }
     }
 
     pub fn sent_vectors(&self) -> u32 {
@@ -119,7 +123,16 @@ impl Exchange {
         self.sent.push(frame);
     }
 
+    /// A round waits for its vectors, and they fill our link. So a proven cheater gets none while the stream goes on
+    /// without it.
+    pub fn serves(&self, context: &Context, peer: OperatorId) -> bool {
+        !context.is_named(peer) || self.idle_ticks == STALLED_TICKS
+    }
+
     pub fn resend(&self, context: &Context, to: OperatorId, first: u32, count: u8) {
+        if !self.serves(context, to) {
+            return;
+        }
         let frames = self.sent.iter().skip(first as usize).take(count.min(MOST_ASKED_AT_ONCE).into());
         for frame in frames {
             let kept = frame.clone();
@@ -229,6 +242,9 @@ impl Exchange {
             }
         }
         let at_rest = std::mem::replace(&mut self.next_at_last_tick, self.next) == self.next;
+        if !self.sent.is_empty() && self.idle_ticks < STALLED_TICKS {
+            self.idle_ticks = if at_rest { self.idle_ticks + 1 } else { 0 };
+        }
         if at_rest { std::mem::take(&mut self.settled) } else { VecDeque::new() }
     }
 }

@@ -19,7 +19,7 @@
 //! their [`Leftovers`] save making its blocks again. Nothing else passes from one computation to the next.
 //!
 //! Being named lowers no threshold. A named operator's word is looked at last, and only if the others' does
-//! not suffice. It has to ask for our vectors, so that a proven cheater takes no bandwidth from those we wait for.
+//! not suffice. It gets our vectors only once a stream has ended or stalled.
 //!
 //! What was sent is kept for laggards to ask for: a bit for each product and each opened bit. It goes into a
 //! [`Spool`], so beyond that spool's budget memory grows only by some tens of bytes for each block and each vector.

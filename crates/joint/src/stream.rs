@@ -225,10 +225,12 @@ impl Stream {
         }
         let signature = context.sign(Vector::of(name, &shares)).signature;
         let length = shares.len();
-        let frame = context.broadcast(&Message::Vector { name, signature, shares: Bytes::from(shares) });
+        let exchange = &self.shared.channel(self.number).exchange;
+        let message = Message::Vector { name, signature, shares: Bytes::from(shares) };
+        let frame = context.multicast(&message, |peer| exchange.lock().serves(context, peer));
         let vector = Received { sender: context.me, signature, shares: frame.slice(frame.len() - length..) };
         let frame = context.spool.keep(frame);
-        self.shared.channel(self.number).exchange.lock().note_sent(frame);
+        exchange.lock().note_sent(frame);
         self.in_flight.push_back(Own { name, vector, unfolder });
         self.name.index += 1;
     }

@@ -234,3 +234,23 @@ fn a_named_operator_that_behaves_still_makes_up_a_quorum() {
         cluster.evaluate(0..5).await;
     });
 }
+
+#[test]
+fn named_operators_get_no_vectors_while_the_others_suffice_and_still_serve_when_they_do_not() {
+    for alive in [7, 5] {
+        simulate(Seven, 1, |cluster, _| async move {
+            cluster.start(0..alive);
+            for operator in 2..alive {
+                for named in [0, 1] {
+                    cluster.operator(operator).name(OperatorId(named));
+                }
+            }
+            let _named = cluster.evaluate(0..2);
+            cluster.evaluate(2..alive).await;
+            let sent = cluster.take_sent();
+            let got_vectors =
+                sent.iter().any(|(from, to, message)| *from >= 2 && *to < 2 && is_vector(message));
+            assert_eq!(got_vectors, alive == 5);
+        });
+    }
+}

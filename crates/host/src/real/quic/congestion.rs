@@ -5,20 +5,28 @@
 //! losses only when they pass a threshold within one round trip.
 //!
 //! A link is idle for minutes and then busy for a second, so it cannot take seconds to win its window back. The window
-//! therefore grows by a share of itself in each round trip, as in Scalable TCP (Kelly, 2003).
+//! therefore grows by a share of itself in each round trip, as in Scalable TCP (Kelly, 2003). That would overflow a
+//! slow link's queue again and again. So, as in Compound TCP, it grows only by a packet once round trips get longer.
 
 use quinn::congestion::{Controller, ControllerFactory};
 use quinn_proto::RttEstimator;
-use std::{any::Any, sync::Arc, time::Instant};
+use std::{
+    any::Any,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 /// Losses of more than one part in so many are congestion.
 const TOLERATED_LOSS_PARTS: u64 = 16;
 /// So few packets say nothing about a share. It is also the least window.
-const FEW_PACKETS_BYTES: u64 = 8 * 1500;
-/// In a round trip that uses the window, it grows by one part in so many.
+const FEW_PACKETS_BYTES: u64 = 8 * PACKET_BYTES;
+const PACKET_BYTES: u64 = 1400;
+/// In a round trip that uses half of the window, it grows by one part in so many.
 const GROWTH_PARTS: u64 = 8;
 /// What is left of the window after congestion, as in Cubic.
 const BACKOFF_PERCENT: u64 = 70;
+/// What busy processors add to a round trip, with no queue on the path.
+const JITTER: Duration = Duration::from_millis(5);
 
 #[derive(Clone, Copy)]
 pub struct WindowBounds {
@@ -43,6 +51,8 @@ struct Window {
     round_began: Instant,
     acknowledged_bytes: u64,
     lost_bytes: u64,
+    /// Whether the round trip before this one used half of the window.
+    was_used: bool,
 }
 
 impl Window {
@@ -54,6 +64,7 @@ impl Window {
             round_began: now,
             acknowledged_bytes: 0,
             lost_bytes: 0,
+            was_used: false,
         }
     }
 
@@ -63,6 +74,7 @@ impl Window {
             return false;
         }
         if sent > self.round_began {
+            self.was_used = self.acknowledged_bytes >= self.bytes / 2;
             self.round_began = now;
             self.acknowledged_bytes = 0;
             self.lost_bytes = 0;
@@ -70,15 +82,22 @@ impl Window {
         true
     }
 
-    fn acknowledge(&mut self, now: Instant, sent: Instant, bytes: u64, is_window_used: bool) {
+    fn acknowledge(&mut self, now: Instant, sent: Instant, bytes: u64, is_queueing: bool) {
         if !self.counts(now, sent) {
             return;
         }
         self.acknowledged_bytes += bytes;
-        if is_window_used {
-            let growth_bytes = if self.backed_off.is_none() { bytes } else { bytes / GROWTH_PARTS };
-            self.bytes = self.bounds.bytes_max.min(self.bytes + growth_bytes);
+        if !self.was_used && self.acknowledged_bytes < self.bytes / 2 {
+            return;
         }
+        let growth_bytes = if is_queueing {
+            (PACKET_BYTES * bytes).div_ceil(self.bytes)
+        } else if self.backed_off.is_some() {
+            bytes / GROWTH_PARTS
+        } else {
+            bytes
+        };
+        self.bytes = self.bounds.bytes_max.min(self.bytes + growth_bytes);
     }
 
     /// A round trip's packets are judged as they are reported, so the share is taken of at least half a window.
@@ -90,8 +109,9 @@ impl Window {
 }
 
 impl Controller for Window {
-    fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, app_limited: bool, _: &RttEstimator) {
-        self.acknowledge(now, sent, bytes, !app_limited);
+    fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, _: bool, round_trip: &RttEstimator) {
+        let is_queueing = round_trip.get() > round_trip.min() * 3 / 2 + JITTER;
+        self.acknowledge(now, sent, bytes, is_queueing);
     }
 
     fn on_congestion_event(&mut self, now: Instant, sent: Instant, is_persistent: bool, lost_bytes: u64) {
@@ -133,21 +153,20 @@ impl Controller for Window {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use std::time::Duration;
 
     const BOUNDS: WindowBounds = WindowBounds { initial_bytes: 1 << 20, bytes_max: 8 << 20 };
-    const PACKET_BYTES: u64 = 1400;
     const ROUND_TRIP: Duration = Duration::from_millis(60);
 
     struct Sender {
         window: Window,
         now: Instant,
+        is_queueing: bool,
     }
 
     impl Sender {
         fn new() -> Self {
             let now = Instant::now();
-            Self { window: Window::new(BOUNDS, now), now }
+            Self { window: Window::new(BOUNDS, now), now, is_queueing: false }
         }
 
         /// Sends a whole window, and loses the packets whose numbers are picked. Gives how many there were.
@@ -159,7 +178,7 @@ mod tests {
                 if is_lost(number) {
                     self.window.on_congestion_event(self.now, sent, false, PACKET_BYTES);
                 } else {
-                    self.window.acknowledge(self.now, sent, PACKET_BYTES, true);
+                    self.window.acknowledge(self.now, sent, PACKET_BYTES, self.is_queueing);
                 }
             }
             packets
@@ -173,6 +192,15 @@ mod tests {
             sender.send_round(|number| number % 40 == 0);
         }
         assert_eq!(sender.window.bytes, BOUNDS.bytes_max);
+    }
+
+    #[test]
+    fn a_window_that_fills_a_queue_hardly_grows() {
+        let mut sender = Sender { is_queueing: true, ..Sender::new() };
+        for _ in 0..10 {
+            sender.send_round(|_| false);
+        }
+        assert!((1..20 * PACKET_BYTES).contains(&(sender.window.bytes - BOUNDS.initial_bytes)));
     }
 
     #[test]
