@@ -4,18 +4,41 @@ use super::lie::Lie;
 use crate::intercept::{Insider, Line, Meddler, Message, Peer};
 use bulkhead_control::message::Message as Control;
 use bulkhead_intake::Message as Intake;
-use bulkhead_primitives::{Digest, Party, codec};
+use bulkhead_primitives::{Digest, Party, Shard, codec};
 use bulkhead_protocol::{
     bidder::Reply,
     results::{Cleared, Excerpt, Head},
     seal::{Extent, Seal},
 };
 use bulkhead_worker::wire::Note;
+use std::collections::BTreeSet;
 
 #[derive(Default)]
-pub struct TwoFaced(Lie);
+pub struct TwoFaced {
+    lie: Lie,
+    voted_on: BTreeSet<Shard>,
+}
 
 impl Meddler for TwoFaced {
+    /// Once it is named it gets no vectors in time to compute. So it votes on the results that its peers show it.
+    fn incoming(&mut self, insider: &mut Insider, _: &Line, message: Message) -> Vec<Message> {
+        if let Message::Note(Note::Vote(vote)) = &message
+            && self.voted_on.insert(vote.statement.shard)
+        {
+            for peer in insider.peers() {
+                let mut cleared = vote.statement.clone();
+                if peer.0 % 2 == 1 {
+                    cleared.results = Digest::ZERO;
+                    insider.confess("voted for two results");
+                }
+                if let Some(own_vote) = insider.sign(cleared) {
+                    insider.tell(peer, vote.statement.shard, Note::Vote(own_vote));
+                }
+            }
+        }
+        vec![message]
+    }
+
     fn outgoing(&mut self, insider: &mut Insider, line: &Line, mut message: Message) -> Vec<Message> {
         let is_deceived = match &line.peer {
             Peer::Own => false,
@@ -29,7 +52,7 @@ impl Meddler for TwoFaced {
             insider.confess("voted for two results");
         }
         twist(insider, &mut message);
-        self.0.outgoing(insider, line, message)
+        self.lie.outgoing(insider, line, message)
     }
 }
 

@@ -271,14 +271,14 @@ async fn evaluate(
     let batch_bytes = post.program.batch_bytes;
     let lots = table.deal(auctions, places, streams.len(), batch_bytes, |bids| engine.bytes_a_bid(bids))?;
     check_memory(post, engine, &lots)?;
+    let largest_bytes = lots.iter().flatten().map(|lot| lot.estimated_bytes).max().unwrap_or(0);
+    let at_once = streams_at_once(room_for_batches(post, effort.memory_bytes), largest_bytes, batch_bytes);
     let last = streams.len() - 1;
     let start = |(place, (stream, lots))| {
         let dormant = dormant.take_if(|_| place == last).unwrap_or_default();
         host.spawn_heavy(run_stream(engine.clone(), live.window, stream, lots, dormant, envelopes.clone()))
     };
     // Streams start in order everywhere. So operators that run fewer at once still meet in the first that is left.
-    let at_once =
-        (room_for_batches(post, effort.memory_bytes) / batch_bytes.max(BATCH_BYTES_MIN)).max(1) as usize;
     let mut unstarted = streams.into_iter().zip(lots).enumerate().map(start);
     let mut tasks: VecDeque<_> = unstarted.by_ref().take(at_once).collect();
     let set = agreed.clone();
@@ -310,6 +310,14 @@ async fn evaluate(
     let continuation =
         cursor.positions.has_room().then_some(Continuation { shard: next, serial: circuits.serial, cursor });
     Ok(Computed { agreed, results, cleared, bidders, bids, cost, continuation })
+}
+
+/// A stream that has to wait for another's memory adds all of its exchanges to the wait. So room is set aside for the
+/// batches that this round has, with a margin, and not for the largest that any round could have.
+fn streams_at_once(room_bytes: u64, largest_estimate_bytes: u64, batch_bytes_max: u64) -> usize {
+    let each_bytes = (2 * largest_estimate_bytes).min(batch_bytes_max).max(BATCH_BYTES_MIN);
+    // Batches seldom peak together, so a stream that nearly fits is let in.
+    ((room_bytes + each_bytes / 4) / each_bytes).max(1) as usize
 }
 
 /// A quarter of the shard's memory, less what the open windows' sheets take beyond an eighth for their index.
@@ -429,4 +437,20 @@ fn named(engine: &Engine, mut named: Vec<Party>, outcome: &Outcome) -> Vec<Party
         named.dedup();
     }
     named
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use bulkhead_deployment::sizing::FIXED_BYTES;
+
+    #[test]
+    fn all_eight_streams_run_at_once_in_the_default_memory_and_small_rounds_need_less() {
+        const MIB: u64 = 1 << 20;
+        let room_in = |memory_mib: u64| (memory_mib * MIB - FIXED_BYTES) / 4;
+        assert_eq!(streams_at_once(room_in(8192), 256 * MIB, 256 * MIB), 8);
+        assert!(streams_at_once(room_in(4096), 50 * MIB, 256 * MIB) >= 8);
+        assert_eq!(streams_at_once(room_in(1024), 256 * MIB, 256 * MIB), 1);
+        assert_eq!(streams_at_once(0, 0, 256 * MIB), 1);
+    }
 }

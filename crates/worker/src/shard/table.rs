@@ -63,6 +63,8 @@ pub struct Lot {
     lines: Vec<Lines>,
     /// Of any one auction.
     pub most_lines: u64,
+    /// What its batch is estimated to take.
+    pub estimated_bytes: u64,
 }
 
 /// A copy of some auctions as they stand, about as many as one stream will get.
@@ -188,6 +190,7 @@ impl Table {
             auctions: Vec::new(),
             lines: Vec::new(),
             most_lines: 0,
+            estimated_bytes: 0,
         };
         let batch_weight = batch_weight(batch_bytes);
         let mut room = batch_weight;
@@ -248,6 +251,7 @@ impl Table {
                 auctions: auctions.by_ref().take(size).collect(),
                 lines: tables.by_ref().take(size).collect(),
                 most_lines: lines[first..next].iter().max().map_or(0, |&most| most as u64),
+                estimated_bytes: weights[first..next].iter().sum::<usize>() as u64 * BYTES_A_WEIGHT,
             }
         };
         Ok(plan(&weights, streams, batch_weight)
