@@ -25,11 +25,11 @@ Bandwidth is not measured: that would mean flooding the links of a running excha
 So among distant operators `deploy` asks for `--for-mbit` too.
 
 The motion of [160](160-a-hash-of-the-circuits.md) already carried a second network, and had tests that such a move is safe. None showed that it has any effect: a worker that ignored the
-new network gives the same results. One test now counts the exchanges.
+new network gives the same results. One test now counts the exchanges, and fails when that bug is planted.
 
 ## A link that is too poor
 A forecast by the control node would need a dry run of the rule, on the thread that checks signatures after a close. Workers make that run anyway, to fill their pools. So they
 report the bytes for each peer, with what their links got, and `status` and the metrics divide one by the other. That costs one small frame a second within an operator.
 
-A link's rate is taken to be QUIC's congestion window for each round trip, or its share of the declared bandwidth if that is less. The window is only an upper bound until a link has been busy,
-but preparing products keeps it busy before the close. On TCP we know neither loss nor window, so the very case of UDP blocked and Cubic is shown only as `TCP (cubic)`. Reading `TCP_INFO` would mend that.
+A link's rate is taken to be QUIC's congestion window for each round trip, or its share of the declared bandwidth if that is less. The window says little until a link has been busy,
+so a poor link shows once it has carried some prepared products. On TCP we know neither loss nor window, so the very case of UDP blocked and Cubic is shown only as `TCP (cubic)`. Reading `TCP_INFO` would mend that.

@@ -164,3 +164,5 @@ If you read only five, read 01, 40, 71, 100 and 125.
 | [185](185-how-much-to-keep-in-stock.md) | How much to keep in stock |
 | [188](188-rest-when-idle.md) | Rest when idle |
 | [189](189-bidders-sockets-are-not-polled.md) | Bidders' sockets are not polled |
+| [186](186-a-network-that-is-measured.md) | A network that is measured |
+| [187](187-loss-on-one-machine.md) | Loss on one machine |
