@@ -33,3 +33,7 @@ report the bytes for each peer, with what their links got, and `status` and the 
 
 A link's rate is taken to be QUIC's congestion window for each round trip, or its share of the declared bandwidth if that is less. The window says little until a link has been busy,
 so a poor link shows once it has carried some prepared products. On TCP we know neither loss nor window, so the very case of UDP blocked and Cubic is shown only as `TCP (cubic)`. Reading `TCP_INFO` would mend that.
+
+We tried it [in namespaces](187-loss-on-one-machine.md), with 2,000 auctions, a window of 60 s and two dead. Each operator could send 5 Mbit/s, which is 1.25 for each living peer, and had declared 1,000.
+41 s before the close, `status` called three of the four links poor, and 21 s before it all four, at 0.9 to 1.4 Mbit/s. In an earlier try with a fifth of the auctions it had said nothing 55 s before the close, when we stopped looking.
+Those links had lost up to 62% of their packets, and up to 90% in the earlier try. A first window of 1 MB is far more than such a line's queue holds.
