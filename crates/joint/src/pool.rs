@@ -34,6 +34,8 @@ const PATIENCE_TICK: Duration = Duration::from_millis(10);
 /// Before the close, receipts and seals must not queue behind products.
 const AHEAD_OF_NEED: Pace = Pace { depth: 2, patience: 30, link_parts: 2 };
 const DURING_EVALUATION: Pace = Pace { depth: 8, patience: 5, link_parts: 1 };
+/// Spare blocks have minutes to spare. With their proofs, and the link's own overhead, half of a slow link was all of it.
+const SPARE_LINK_PARTS: u32 = 6;
 /// Timers are coarse, so the pool may run so far ahead of its pace.
 const BURST: Duration = Duration::from_millis(4);
 /// Of the blocks that we have not started, we keep what one peer sends for so many. The rest is asked for later.
@@ -313,8 +315,10 @@ impl Pool {
         let bytes = context.shape.of_template(series.template).block_bytes() * context.peers().count();
         let link_time = Duration::from_secs(bytes as u64)
             / context.network.bytes_a_second.clamp(1, u32::MAX.into()) as u32;
-        self.link_free_at =
-            self.link_free_at.max(context.host.now()) + link_time * self.pace(context).link_parts;
+        let supply = self.supply(series);
+        let is_spare = (supply.wanted.max(supply.needed)..supply.spare).contains(&supply.in_the_making.end);
+        let link_parts = if is_spare { SPARE_LINK_PARTS } else { self.pace(context).link_parts };
+        self.link_free_at = self.link_free_at.max(context.host.now()) + link_time * link_parts;
         self.made_products += context.shape.of_template(series.template).block_ands();
 
         let supply = self.supplies.entry(series).or_default();
