@@ -116,10 +116,7 @@ impl Network for Internet {
                         &link.upgrade,
                     );
                 }
-                if can_lose_packets(address)
-                    && !quic::knob("tcp")
-                    && !(profile == quic::Profile::Bidder && quic::knob("bidders-tcp"))
-                {
+                if can_lose_packets(address) {
                     let due = link.upgrade.due(profile);
                     let dialler = self.dialler.clone();
                     let ticket = link.ticket;
@@ -176,7 +173,7 @@ fn tune(socket: &TcpStream) -> io::Result<()> {
     let socket = SockRef::from(socket);
     // Unlike Cubic, BBR does not slow to a crawl over a few lost packets. The host may not allow it.
     #[cfg(target_os = "linux")]
-    if is_remote && !quic::knob("host-tcp") {
+    if is_remote {
         socket.set_tcp_congestion(b"bbr").ok();
     }
     // Without this a connection backs off for minutes during a partition, and idles long after it.

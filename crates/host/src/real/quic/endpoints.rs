@@ -39,14 +39,9 @@ pub fn ticket(session: &rustls::Connection) -> io::Result<Ticket> {
 
 fn bind(address: SocketAddr, server: Option<ServerConfig>) -> io::Result<Endpoint> {
     let socket = UdpSocket::bind(address)?;
-    let buffer = if super::knob("small-buffer") { 212_992 } else { SOCKET_BUFFER_BYTES };
-    SockRef::from(&socket).set_recv_buffer_size(buffer)?;
-    SockRef::from(&socket).set_send_buffer_size(if super::knob("small-send") {
-        212_992
-    } else {
-        SOCKET_BUFFER_BYTES
-    })?;
-    let _inside = if super::knob("no-thread") { None } else { Some(receiving_thread()?.enter()) };
+    SockRef::from(&socket).set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
+    SockRef::from(&socket).set_send_buffer_size(SOCKET_BUFFER_BYTES)?;
+    let _inside = receiving_thread()?.enter();
     Endpoint::new(EndpointConfig::default(), server, socket, Arc::new(TokioRuntime))
 }
 

@@ -91,25 +91,13 @@ impl Profile {
         transport.initial_rtt(round_trip);
         transport.max_idle_timeout(IdleTimeout::try_from(ACKNOWLEDGEMENT_PATIENCE).ok());
         transport.keep_alive_interval(Some(ACKNOWLEDGEMENT_PATIENCE / 3));
-        let initial_window_bytes = self.initial_window_bytes();
-        if knob("bbr") {
-            let mut bbr = quinn::congestion::BbrConfig::default();
-            bbr.initial_window(initial_window_bytes);
-            transport.congestion_controller_factory(Arc::new(bbr));
-            return Arc::new(transport);
-        }
-        let bounds =
-            congestion::WindowBounds { initial_bytes: initial_window_bytes, bytes_max: window_bytes as u64 };
+        let bounds = congestion::WindowBounds {
+            initial_bytes: self.initial_window_bytes(),
+            bytes_max: window_bytes as u64,
+        };
         transport.congestion_controller_factory(Arc::new(bounds));
         Arc::new(transport)
     }
-}
-
-/// For comparing transports.
-pub fn knob(name: &str) -> bool {
-    static KNOBS: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("BULKHEAD_TRANSPORT").unwrap_or_default());
-    KNOBS.split(',').any(|knob| knob == name)
 }
 
 /// A QUIC connection whose handshake is over.

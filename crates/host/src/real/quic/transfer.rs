@@ -60,8 +60,7 @@ impl Sending {
 
     async fn write_block(&mut self, block: Bytes) -> io::Result<()> {
         self.stream.write_chunk(block.clone()).await?;
-        let datagram_bytes =
-            if super::knob("no-parity") { 0 } else { self.connection.max_datagram_size().unwrap_or(0) };
+        let datagram_bytes = self.connection.max_datagram_size().unwrap_or(0);
         for datagram in parity::encode(self.offset, &block, datagram_bytes, self.loss.share()) {
             // The path's packets may just have become too small for it.
             self.connection.send_datagram(datagram).ok();
