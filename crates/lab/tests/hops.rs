@@ -39,6 +39,8 @@ enum Trouble {
     Stalling(u64),
     /// The next two leaders behave until they have a block to send, and stall from then on.
     StallingInTurn,
+    /// Nobody is faulty, but the sheets reach three operators before the close, and the other four after it.
+    StraddlingSheets,
 }
 
 #[derive(Default)]
@@ -128,7 +130,7 @@ fn machines(cluster: &Cluster, operators: &[OperatorId]) -> Vec<Machine> {
 /// Strikes the leaders who would have ordered the seals.
 async fn make_trouble(cluster: &Cluster, trouble: Trouble, close: Time, seen: &Mutex<Observations>) {
     let (lead_time, leaders) = match trouble {
-        Trouble::None | Trouble::Cheating(_) => return,
+        Trouble::None | Trouble::Cheating(_) | Trouble::StraddlingSheets => return,
         Trouble::Killed(lead_time) => (lead_time, 2),
         Trouble::PowerCut | Trouble::StallingInTurn => (Duration::ZERO, 2),
         Trouble::Slow => (Duration::from_secs(1), 2),
@@ -144,7 +146,19 @@ async fn make_trouble(cluster: &Cluster, trouble: Trouble, close: Time, seen: &M
         Trouble::Slow => set_distances(cluster, HOP, faulty),
         Trouble::Stalling(_) => seen.lock().stalling = faulty,
         Trouble::StallingInTurn => seen.lock().about_to_stall = faulty,
-        Trouble::None | Trouble::Cheating(_) => {}
+        Trouble::None | Trouble::Cheating(_) | Trouble::StraddlingSheets => {}
+    }
+}
+
+/// Punctual bidders send half a period before the close. Their clocks are set back, so that they send in its last hop.
+async fn delay_sheets(cluster: &Cluster, close: Time, period: Duration) {
+    cluster.world.host().sleep_until_wall_clock(close - period).await;
+    // A bidder first asks the near operators for the listing.
+    let listing_time = HOP / 6 + HOP;
+    let lead = listing_time + HOP * 2 / 3;
+    let delay_millis = i64::try_from((period / 2 - lead).as_millis()).unwrap();
+    for bidder in cluster.bidders.lock().iter() {
+        cluster.machine(&Member::Bidder(bidder.clone())).set_skew_millis(-delay_millis);
     }
 }
 
@@ -155,7 +169,8 @@ fn count(name: &str, hop: Duration, shards: u16, trouble: Trouble) -> Count {
     exchange.program.shards = shards;
     exchange.period = Duration::from_secs(4) + 60 * hop;
     let period = exchange.period;
-    scenario.punctual = false;
+    let has_straddling_sheets = matches!(trouble, Trouble::StraddlingSheets);
+    scenario.punctual = has_straddling_sheets;
 
     let seen = Arc::new(Mutex::new(Observations::default()));
     let shared = seen.clone();
@@ -174,6 +189,9 @@ fn count(name: &str, hop: Duration, shards: u16, trouble: Trouble) -> Count {
             deployment.closes.filter(|_| deployment.open == Window::first(0))
         });
         close = Time { unix_micros: first_close.await } + period;
+        if has_straddling_sheets {
+            delay_sheets(cluster, close, period).await;
+        }
         make_trouble(cluster, trouble, close, &seen).await;
         cluster.world.host().sleep_until_wall_clock(close + Duration::from_secs(1)).await;
         let faulty = seen.lock().faulty.clone();
@@ -198,11 +216,19 @@ fn count(name: &str, hop: Duration, shards: u16, trouble: Trouble) -> Count {
 const FIVE_HOPS: f64 = 5.5;
 
 #[test]
-fn five_hops_and_no_fetch_although_sheets_straddle_the_close() {
+fn five_hops_and_no_fetch_while_bidders_race_the_close() {
     let count = count("nobody faulty", HOP, 1, Trouble::None);
     assert!(count.hops < FIVE_HOPS);
     assert_eq!(count.fetches, 0);
-    assert!(count.staged.took("late-sheet-wanted") > 0);
+}
+
+#[test]
+fn five_hops_and_no_fetch_although_sheets_straddle_the_close() {
+    let count = count("straddling sheets", HOP, 1, Trouble::StraddlingSheets);
+    assert!(count.hops < FIVE_HOPS);
+    assert_eq!(count.fetches, 0);
+    assert!(count.staged.took("late-sheet-wanted") >= 4, "each of the four far operators got a sheet late");
+    assert_eq!(count.staged.took("sheet-refused"), 0);
 }
 
 #[test]
