@@ -417,3 +417,44 @@ fn one_wrong_clock_and_two_cheaters_do_not_choose_the_new_close() {
         assert_ne!(moves(&stage(0, scenario, script).unwrap()), []);
     }
 }
+
+/// One round of two stages. The second closes 100 s after the first, and its bids are sent half way there.
+fn two_stages() -> Scenario {
+    let source = include_str!("../../../examples/best_and_final.bh");
+    let workload = Arbitrary { rounds: 1, auctions: 2, members: 2, ..Arbitrary::default() };
+    let mut scenario = Scenario::calm().deploying(source, |interface| workload.generate(interface)).unwrap();
+    Arc::get_mut(&mut scenario.exchanges[0]).unwrap().period = Duration::from_secs(100);
+    scenario
+}
+
+/// The restart is over before the rush, so the close stands. The bidders send 10 s after it.
+#[test]
+fn a_restart_does_not_keep_a_later_stage_open_past_its_close() {
+    let script = async |cluster: &Cluster| {
+        let clock = Clock::of(cluster).await;
+        clock.at(45.0).await;
+        let bidders: Vec<_> = cluster.bidders.lock().iter().cloned().map(Member::Bidder).collect();
+        let bidders: Vec<_> = bidders.iter().map(|bidder| cluster.machine(bidder)).collect();
+        bidders.iter().for_each(Machine::pause);
+        power_off(&clock, 0..7, 70.0..72.0).await;
+        clock.at(110.0).await;
+        bidders.iter().for_each(Machine::resume);
+    };
+    let staged = stage(0, two_stages(), script).unwrap();
+    assert_eq!(moves(&staged), []);
+    assert!(staged.took("sheet-refused") > 0, "bids that were sent after the close have counted");
+}
+
+/// The log stands still from before the first stage's close until after the second's.
+#[test]
+fn a_later_stage_whose_bidders_had_to_wait_for_results_still_takes_their_bids() {
+    let script = async |cluster: &Cluster| {
+        let clock = Clock::of(cluster).await;
+        let controls: Vec<_> = machines(cluster, 0..3).into_iter().step_by(2).collect();
+        clock.at(-5.0).await;
+        controls.iter().for_each(Machine::pause);
+        clock.at(110.0).await;
+        controls.iter().for_each(Machine::resume);
+    };
+    assert_every_bid_got_in(&stage(0, two_stages(), script).unwrap());
+}
