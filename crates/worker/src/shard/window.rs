@@ -151,10 +151,11 @@ impl Live {
     /// Wakes the desk when the close comes, and again whenever the log has moved it. The intake then decides.
     async fn follow_clock(&self) -> Infallible {
         let (post, worker) = (&self.post, &self.post.worker);
-        // A later stage's bids answer the results of the one before, however late those are.
+        // A later stage's bids answer the results of the one before, however late those are. A worker that restarts
+        // waits here again. So the wait is no longer than a rush, or a restart before the rush would put off the close.
         if let Some(previous) = post.previous(self.window).filter(|_| self.window.stage > 0) {
             post.archive.published(previous).await;
-            worker.host.sleep(worker.view().deployment(post.deployment).schedule.period / 2).await;
+            worker.host.sleep(worker.view().deployment(post.deployment).schedule.least_time()).await;
         }
         loop {
             let close = worker.view().deployment(post.deployment).close_of(post.shard(self.window));
