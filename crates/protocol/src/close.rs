@@ -28,8 +28,11 @@ impl Schedule {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OutageReport {
     pub shard: Shard,
-    /// The close that is to move. So a report serves for one move only.
+    /// The close that is to move.
     pub close: Time,
+    /// The [count](Moves::count) of moves in the signer's ledger. So a report serves for one move only, even if the
+    /// administrators then put the close back.
+    pub moves: u64,
     /// The close that would give the shard its least time.
     pub proposed: Time,
 }
@@ -48,12 +51,13 @@ pub struct MoveClose {
 
 impl MoveClose {
     /// Whether these are enough reports to move that close. Their signatures are checked elsewhere.
-    pub fn is_sufficient(&self, close: Time, committee: Committee) -> bool {
+    pub fn is_sufficient(&self, close: Time, moves: u64, committee: Committee) -> bool {
         let new_close = self.new_close();
         let is_in_agreement = |report: &Signed<OutageReport>| {
             let report = &report.statement;
             report.shard == self.shard
                 && report.close == close
+                && report.moves == moves
                 && new_close.since(report.proposed) <= timing::CLOCK_SKEW_MAX
         };
         self.reports.len() == committee.witnesses()

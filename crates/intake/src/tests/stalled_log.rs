@@ -3,6 +3,7 @@
 use super::*;
 use crate::cutoff::CUTOFF_TICKS;
 use bulkhead_primitives::work;
+use bulkhead_protocol::close::OutageReport;
 
 const PAST_THE_CUTOFF: usize = CUTOFF_TICKS as usize + 1;
 
@@ -154,4 +155,43 @@ fn a_late_sheet_and_a_book_of_phantoms_make_no_message_dear() {
     // The meter counts, so this is the same on every machine. One signature for each would be 50 ms.
     let spent = work::spent() - before;
     assert!(spent < Duration::from_millis(5), "{spent:?}");
+}
+
+/// Closes as the clock would. Unlike the administrator's word, a move overrides that.
+fn close_until_moved(bench: &mut Bench) {
+    for node in &mut bench.nodes {
+        node.intake.sealing.closed = true;
+    }
+    bench.wait(PAST_THE_CUTOFF);
+}
+
+/// The cheaters have kept one honest report of an outage until all had sealed, and had stopped holding seals.
+#[test]
+fn a_move_past_the_cutoff_voids_the_five_seals_and_no_sheet_that_is_saved_after_it_is_lost() {
+    let mut ledger = fixtures::ledger(1);
+    let close = Time { unix_micros: 1 << 40 };
+    let schedule = Schedule { round: 0, close, period: Duration::from_secs(20) };
+    ledger.apply(&fixtures::motion(&ledger, Change::Reschedule { deployment: 0, schedule })).unwrap();
+    let mut bench = Bench::on(ledger, 0);
+    bench.log_takes_from = Vec::new();
+    close_until_moved(&mut bench);
+    let void_seals = bench.nodes[2].intake.sufficient_seals(&bench.ledger).unwrap();
+
+    let report = OutageReport { shard: SHARD, close, moves: 0, proposed: close + schedule.period };
+    let reports = (0..3).map(|signer| fixtures::sign(&bench.ledger, OperatorId(signer), report)).collect();
+    bench.log(&Entry::MoveClose(MoveClose { shard: SHARD, reports }));
+    // Its journal still says that it has closed.
+    bench.restart(3, usize::MAX, RESTARTED);
+    bench.wait(5);
+    let sheet = bench.sheet(0, 1);
+    bench.submit(&sheet, 2..7);
+    assert!(bench.is_saved(&sheet));
+
+    for seal in void_seals {
+        bench.log(&Entry::Seal(seal));
+    }
+    assert!(bench.ledger.seals(SHARD).is_empty());
+    set_up(&mut bench, 0..2, false);
+    close_until_moved(&mut bench);
+    assert_eq!(resume_log(&mut bench), [bench.id(&sheet)].into());
 }

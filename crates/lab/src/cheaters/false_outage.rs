@@ -48,7 +48,9 @@ impl Meddler for FalseOutage {
             self.heard.get(&shard).into_iter().flat_map(Reports::values).map(|report| report.statement);
         let earnest = heard.filter(|report| report.close == close && report.proposed != close + DAY);
         let proposed = earnest.map(|report| report.proposed).max().unwrap_or(close + DAY);
-        let lie = OutageReport { shard, close, proposed };
+        let deployment = insider.ledger.as_ref().and_then(|ledger| ledger.deployment(window.deployment));
+        let moves = deployment.map_or(0, |deployment| deployment.moves().count(shard));
+        let lie = OutageReport { shard, close, moves, proposed };
         let Some(lie) = insider.sign(lie) else { return vec![message] };
         insider.confess("reported an outage that it had not seen");
         let heartbeat = Heartbeat {

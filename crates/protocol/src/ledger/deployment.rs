@@ -22,8 +22,8 @@ use std::{
 
 /// The next round takes bids while this one closes, so nobody waits for the log in between.
 pub const OPEN_ROUNDS: u64 = 2;
-/// A worker closes no window until it has stored the record of the one this many rounds before. So its memory stays
-/// flat however slow the clearing is, and the log alone shows that older windows will never be computed again.
+/// Of itself a worker closes no window until it has stored the record of the one this many rounds before. So memory
+/// stays flat however slow the clearing is, and the log alone shows that older windows will never be computed again.
 pub const BACKLOG_ROUNDS: u64 = 3;
 /// How many agreed rounds a copy of the ledger keeps, for whoever is still computing or reading them.
 pub const REMEMBERED_ROUNDS: u64 = 4;
@@ -103,7 +103,8 @@ impl Deployment {
         self.first_open
     }
 
-    /// The log shows that t + 1 honest operators have stored every shard's record of all windows before this one.
+    /// The log shows that t + 1 operators have stored every shard's record of all windows before this one. Only one
+    /// of them need be honest, since a worker that is behind closes all the same once t + 1 peers have.
     ///
     /// A later window may have to be computed again even if it is published, since results are published before they
     /// are on any disk. All that it is computed from must be kept until then.
@@ -269,7 +270,7 @@ impl Deployment {
         // Five operators have closed before one seal gets in, so too few are left to take bids.
         require(self.seals(wanted.shard).is_empty(), "the shard has been sealed")?;
         let close = self.close_of(wanted.shard);
-        if !wanted.is_sufficient(close, committee) {
+        if !wanted.is_sufficient(close, self.moves.count(wanted.shard), committee) {
             return Err(Rejection::Unsigned);
         }
         require(wanted.new_close() > close, "a close can only move to a later time")

@@ -163,9 +163,10 @@ fn ledger_by_the_clock() -> Ledger {
 /// Operator `i` proposes a close `delays_s[i]` later.
 fn move_close(ledger: &Ledger, shard: Shard, delays_s: &[u32]) -> Entry {
     let close = ledger.deployments()[0].close_of(shard);
+    let moves = ledger.deployments()[0].moves().count(shard);
     let mut reports = Vec::new();
     for (signer, delay_s) in (0..).zip(delays_s) {
-        let report = OutageReport { shard, close, proposed: close + *delay_s * SECOND };
+        let report = OutageReport { shard, close, moves, proposed: close + *delay_s * SECOND };
         reports.push(sign(ledger, OperatorId(signer), report));
     }
     Entry::MoveClose(MoveClose { shard, reports })
@@ -193,6 +194,20 @@ fn reports_serve_once_and_move_the_close_to_the_latest_proposal() {
         assert!(ledger.apply(&entry).is_err());
     }
     assert_eq!(ledger.deployments()[0].close_of(FIRST.shard(0)), CLOSE + 45 * SECOND);
+}
+
+/// Anybody can copy an entry from the log, and any operator can submit it.
+#[test]
+fn a_move_that_the_administrators_have_cancelled_cannot_be_played_again() {
+    let mut ledger = ledger_by_the_clock();
+    let by_a_day = move_close(&ledger, FIRST.shard(0), &[86_400; 3]);
+    ledger.apply(&by_a_day).unwrap();
+    let schedule = ledger.deployments()[0].schedule;
+    let schedule = Schedule { round: 1, close: CLOSE + schedule.period, ..schedule };
+    ledger.apply(&motion(&ledger, Change::Reschedule { deployment: 0, schedule })).unwrap();
+    assert!(ledger.apply(&by_a_day).is_err());
+    assert_eq!(ledger.deployments()[0].close_of(FIRST.shard(0)), CLOSE);
+    assert_eq!(ledger.apply(&move_close(&ledger, FIRST.shard(0), &[9; 3])), Ok(()));
 }
 
 #[test]

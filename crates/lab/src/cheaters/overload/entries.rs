@@ -97,7 +97,8 @@ fn forged_move(insider: &Insider, ledger: &Ledger, window: Window) -> Option<Ent
     let deployment = ledger.deployment(window.deployment)?;
     let shard = deployment.after(window).shard(0);
     let close = deployment.close_of(shard);
-    let report = OutageReport { shard, close, proposed: Time::NEVER };
+    let moves = deployment.moves().count(shard);
+    let report = OutageReport { shard, close, moves, proposed: Time::NEVER };
     let committee = ledger.roster().committee();
     let signers = committee.operators().take(committee.quorum());
     let reports = signers.map(|signer| sign_as(insider, signer, report)).collect::<Option<_>>()?;
