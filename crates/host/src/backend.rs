@@ -118,4 +118,9 @@ pub trait Reader: Send + Sync {
 pub trait Writer: Send {
     /// Waits while the peer is slow to take them.
     fn write(&mut self, frames: Vec<Bytes>) -> Attempt<'_, ()>;
+
+    /// After the last frame. Waits until the writer can be dropped without losing any.
+    fn finish(&mut self) -> Attempt<'_, ()> {
+        Box::pin(async { Ok(()) })
+    }
 }

@@ -216,7 +216,7 @@ impl Sender {
             }
             let (frames, charge) = self.take_charged();
             if frames.is_empty() {
-                return Ok(());
+                return writer.finish().await;
             }
             let bytes: usize = frames.iter().map(Bytes::len).sum();
             let buffers = self.charge(2 * bytes.min(WRITE_BUFFER_BYTES));

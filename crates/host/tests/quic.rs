@@ -208,3 +208,38 @@ fn a_bidder_moves_only_when_it_is_busy_and_there_is_memory_for_it() {
         }
     });
 }
+
+#[test]
+fn a_closed_link_still_delivers_its_last_frames() {
+    on_a_path(LOSE_NONE, async |_, mut path| {
+        for is_used_before in [false, true] {
+            let (mut near, mut far) = path.link(JOINT).await;
+            path.until(|path| path.links_on_quic() == 1).await;
+            if is_used_before {
+                echo(&mut near, &mut far, 10_000).await;
+            }
+            let last = Bytes::from(vec![7; 20_000]);
+            assert!(near.sender.send(last.clone()));
+            drop(near);
+            assert!(far.receiver.recv().await == Some(last));
+            assert_eq!(far.receiver.recv().await, None);
+            path.until(|path| path.host.links().is_empty()).await;
+        }
+    });
+}
+
+#[test]
+fn what_came_over_tcp_can_be_read_after_the_peer_has_left() {
+    on_a_path(BLOCK_ALL, async |_, mut path| {
+        let (near, mut far) = path.link(JOINT).await;
+        assert!(near.sender.send("last".into()));
+        path.until(|path| path.host.sent_bytes() > 0).await;
+        path.packets.loss_parts.store(LOSE_NONE, Relaxed);
+        path.until(|path| path.links_on_quic() == 1).await;
+        drop(near);
+        path.until(|path| path.host.links().is_empty()).await;
+        path.host.sleep(Duration::from_millis(100)).await;
+        assert_eq!(far.receiver.recv().await.unwrap(), "last");
+        assert_eq!(far.receiver.recv().await, None);
+    });
+}

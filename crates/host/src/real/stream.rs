@@ -331,6 +331,14 @@ impl Writer for Outward {
             self.flush(&mut gathered, &[]).await
         })
     }
+
+    fn finish(&mut self) -> Attempt<'_, ()> {
+        Box::pin(async move {
+            // What went over TCP is in the kernel's care.
+            let Some(quic) = &mut self.quic else { return Ok(()) };
+            quic.finish().await
+        })
+    }
 }
 
 #[cfg(test)]

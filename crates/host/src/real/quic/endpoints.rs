@@ -20,7 +20,7 @@ use std::{
 };
 use tokio::{
     runtime,
-    sync::{Semaphore, mpsc},
+    sync::{OwnedSemaphorePermit, Semaphore, mpsc},
     task::JoinSet,
 };
 
@@ -28,8 +28,6 @@ use tokio::{
 const SOCKET_BUFFER_BYTES: usize = 16 << 20;
 /// First packets that wait to have their tickets looked at.
 const CALLS_MAX: usize = 1024;
-/// A worker has two links from each operator for each shard. Any more than this stay on TCP.
-const OPERATOR_CONNECTIONS_MAX: usize = 16;
 
 pub type Ticket = [u8; 16];
 
@@ -85,7 +83,7 @@ impl Dialler {
         let name = address.ip().to_string();
         loop {
             match endpoint.connect_with(config.clone(), address, &name).map_err(io::Error::other)?.await {
-                Ok(connection) => return Ok(Accepted { connection, profile, _permit: None }),
+                Ok(connection) => return Ok(Accepted { connection, profile, _permits: Vec::new() }),
                 // Only silence is tried again, so a peer cannot make us spin.
                 Err(ConnectionError::TimedOut) => {}
                 Err(error) => return Err(error.into()),
@@ -102,10 +100,29 @@ pub struct Listener {
     tickets: Tickets,
     for_operators: Arc<ServerConfig>,
     for_bidders: Arc<ServerConfig>,
-    /// How many more connections each operator may have, and all bidders together.
-    operators_room: Mutex<BTreeMap<PublicKey, Arc<Semaphore>>>,
-    bidders_room: Arc<Semaphore>,
+    room: Arc<Room>,
     _task: JoinSet<()>,
+}
+
+/// How many more connections each key may have, and all bidders together.
+struct Room {
+    of_keys: Mutex<BTreeMap<(PublicKey, Profile), Arc<Semaphore>>>,
+    of_bidders: Arc<Semaphore>,
+}
+
+impl Room {
+    fn take(&self, key: &PublicKey, profile: Profile) -> Option<Vec<OwnedSemaphorePermit>> {
+        let mut of_keys = self.of_keys.lock();
+        // Keys that have no connection any more.
+        of_keys.retain(|_, room| Arc::strong_count(room) > 1);
+        let all_free = || Arc::new(Semaphore::new(profile.connections_max()));
+        let of_key = of_keys.entry((key.clone(), profile)).or_insert_with(all_free);
+        let mut permits = vec![of_key.clone().try_acquire_owned().ok()?];
+        if profile == Profile::Bidder {
+            permits.push(self.of_bidders.clone().try_acquire_owned().ok()?);
+        }
+        Some(permits)
+    }
 }
 
 /// A ticket is honoured until this is dropped.
@@ -142,8 +159,7 @@ impl Listener {
             tickets,
             for_operators: Arc::new(config_for(Profile::Operator)),
             for_bidders: Arc::new(config_for(Profile::Bidder)),
-            operators_room: Mutex::default(),
-            bidders_room,
+            room: Arc::new(Room { of_keys: Mutex::default(), of_bidders: bidders_room }),
             _task: task,
         })
     }
@@ -156,10 +172,11 @@ impl Listener {
         kind: LinkKind,
         profile: Profile,
     ) -> impl Future<Output = Option<Accepted>> + use<> {
-        let (config, room) = match profile {
-            Profile::Bidder => (self.for_bidders.clone(), self.bidders_room.clone()),
-            Profile::Operator => (self.for_operators.clone(), self.room_of_operator(&peer)),
+        let config = match profile {
+            Profile::Bidder => self.for_bidders.clone(),
+            Profile::Operator => self.for_operators.clone(),
         };
+        let room = self.room.clone();
         let (sender, mut calls) = mpsc::channel(1);
         self.tickets.lock().insert(ticket, sender);
         let validity = Validity(self.tickets.clone(), ticket);
@@ -167,7 +184,7 @@ impl Listener {
             let _validity = validity;
             loop {
                 let call = calls.recv().await?;
-                let Ok(permit) = room.clone().try_acquire_owned() else {
+                let Some(permits) = room.take(&peer, profile) else {
                     // The caller tries again, and may find room then.
                     call.ignore();
                     continue;
@@ -177,17 +194,10 @@ impl Listener {
                     && let Ok(connection) = handshake.await
                     && proves(&connection, &peer, kind)
                 {
-                    return Some(Accepted { connection, profile, _permit: Some(permit) });
+                    return Some(Accepted { connection, profile, _permits: permits });
                 }
             }
         }
-    }
-
-    fn room_of_operator(&self, key: &PublicKey) -> Arc<Semaphore> {
-        let mut rooms = self.operators_room.lock();
-        // Keys that have no link any more.
-        rooms.retain(|_, room| Arc::strong_count(room) > 1);
-        rooms.entry(key.clone()).or_insert_with(|| Arc::new(Semaphore::new(OPERATOR_CONNECTIONS_MAX))).clone()
     }
 }
 
@@ -211,32 +221,4 @@ fn proves(connection: &Connection, peer: &PublicKey, kind: LinkKind) -> bool {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-    use bulkhead_primitives::SecretKey;
-
-    #[tokio::test]
-    async fn a_stolen_ticket_gets_no_other_key_and_no_other_kind_of_link_in() {
-        let [own, peer, thief] = [0, 1, 2].map(|number| SecretKey::from_seed(&[number; 32]));
-        for (caller, kind, is_let_in) in
-            [(&thief, LinkKind::Joint, false), (&peer, LinkKind::Log, false), (&peer, LinkKind::Joint, true)]
-        {
-            let address = UdpSocket::bind("127.0.0.2:0").unwrap().local_addr().unwrap();
-            let listener =
-                Listener::bind(address, tls::server(&own).unwrap(), Arc::new(Semaphore::new(0))).unwrap();
-            let expected =
-                listener.expect([7; 16], peer.public().clone(), LinkKind::Joint, Profile::Operator);
-            let call = async {
-                let tls = tls::client(caller, own.public(), kind).unwrap();
-                let dialler = Dialler::default();
-                let called =
-                    dialler.call(address, tls, [7; 16], Profile::Operator, Duration::from_millis(10)).await;
-                called.unwrap().connection.closed().await
-            };
-            tokio::select! {
-                accepted = expected => assert!(is_let_in && accepted.is_some()),
-                _ = call => assert!(!is_let_in),
-            }
-        }
-    }
-}
+mod tests;

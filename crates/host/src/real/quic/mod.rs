@@ -7,7 +7,7 @@
 //! The TCP connection stays open, and the link ends when either connection does. So a killed peer's kernel still
 //! tells us at once, and the limits on callers' sockets also limit their QUIC connections.
 //!
-//! **The UDP port answers no stranger.** A caller's first packet must carry a *ticket* as its connection id. Both ends
+//! **The UDP port starts no handshake with a stranger.** A caller's first packet must carry a *ticket* as its connection id. Both ends
 //! derive that from the TLS session on TCP, and the listener honours it only once it has recognised the caller's key.
 //! QUIC's own handshake must then prove the same key and kind of link.
 
@@ -23,7 +23,7 @@ use super::{network::ACKNOWLEDGEMENT_PATIENCE, sockets::Socket};
 use crate::LinkKind;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use quinn::{Connection, IdleTimeout, TransportConfig};
+use quinn::{Connection, ConnectionError, IdleTimeout, TransportConfig};
 use std::{
     sync::{Arc, OnceLock},
     time::{Duration, Instant},
@@ -39,7 +39,7 @@ const BURST_BYTES: f64 = (16 << 10) as f64;
 const TRICKLE_BYTES_A_SECOND: f64 = (4 << 10) as f64;
 
 /// How a kind of link uses QUIC.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Profile {
     /// Between different operators. It moves at once.
     Operator,
@@ -59,6 +59,15 @@ impl Profile {
             }
             LinkKind::Bidder => Some(Self::Bidder),
             LinkKind::Admin | LinkKind::Feed | LinkKind::Sibling | LinkKind::Carry => None,
+        }
+    }
+
+    /// How many connections one key may have at one listener. Any more stay on TCP.
+    fn connections_max(self) -> usize {
+        match self {
+            // A worker has two links from each operator for each shard.
+            Self::Operator => 16,
+            Self::Bidder => 1,
         }
     }
 
@@ -104,8 +113,8 @@ impl Profile {
 pub struct Accepted {
     connection: Connection,
     profile: Profile,
-    /// Its place among those that a listener takes.
-    _permit: Option<OwnedSemaphorePermit>,
+    /// Its places among those that a listener takes.
+    _permits: Vec<OwnedSemaphorePermit>,
 }
 
 /// What a link's reader and writer share of its move to QUIC. Dropping it ends the QUIC connection.
@@ -174,8 +183,13 @@ impl Upgrade {
             });
             let ended = carry.await;
             tracing::debug!(?ended, "a link's QUIC connection has ended");
+            let has_peer_left = ended.is_ok()
+                || matches!(connection.close_reason(), Some(ConnectionError::ApplicationClosed(_)));
             connection.close(0u32.into(), b"");
-            socket.close();
+            // A peer that leaves ends the TCP connection itself, behind frames that we may not have read yet.
+            if !has_peer_left {
+                socket.close();
+            }
         });
     }
 

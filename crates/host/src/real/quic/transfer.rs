@@ -6,6 +6,7 @@ use futures::FutureExt;
 use quinn::{Connection, RecvStream, SendStream};
 use std::{
     io,
+    pin::pin,
     time::{Duration, Instant},
 };
 use tokio::sync::mpsc;
@@ -58,6 +59,13 @@ impl Sending {
         self.write_block(block.into()).await
     }
 
+    /// Ends the stream. The peer closes the connection once it has passed all of it on.
+    pub async fn finish(&mut self) -> io::Result<()> {
+        self.stream.finish()?;
+        self.connection.closed().await;
+        Ok(())
+    }
+
     async fn write_block(&mut self, block: Bytes) -> io::Result<()> {
         self.stream.write_chunk(block.clone()).await?;
         let datagram_bytes = self.connection.max_datagram_size().unwrap_or(0);
@@ -72,25 +80,28 @@ impl Sending {
     }
 }
 
-/// Passes on the peer's stream, in order, until the connection ends.
+/// Passes on the peer's stream, in order, until it or the connection ends.
 pub async fn receive(
     connection: &Connection,
     window_bytes: usize,
     to_reader: mpsc::Sender<Bytes>,
 ) -> io::Result<()> {
-    let mut stream = connection.accept_uni().await?;
     let mut reassembly = Reassembly::new(window_bytes);
+    let mut stream = taking_parity(connection, &mut reassembly, connection.accept_uni()).await?;
     let mut repairs_paid_until = Instant::now();
-    loop {
+    let mut has_ended = false;
+    while !has_ended {
         tokio::select! {
             biased;
-            read = read_piece(&mut stream, &mut reassembly) => read?,
+            read = read_piece(&mut stream, &mut reassembly) => has_ended = read?,
             datagram = connection.read_datagram() => reassembly.add_parity(&datagram?),
         }
         // A gap is worth repairing only if what has already arrived does not fill it.
         for _ in 0..PACKETS_IN_A_TURN {
-            if let Some(read) = read_piece(&mut stream, &mut reassembly).now_or_never() {
-                read?;
+            if has_ended {
+                break;
+            } else if let Some(read) = read_piece(&mut stream, &mut reassembly).now_or_never() {
+                has_ended = read?;
             } else if let Some(datagram) = connection.read_datagram().now_or_never() {
                 reassembly.add_parity(&datagram?);
             } else {
@@ -104,14 +115,36 @@ pub async fn receive(
             start = Instant::now();
         }
         while reassembly.has_ready() {
-            to_reader.send(reassembly.take()).await.map_err(io::Error::other)?;
+            let passing_on = to_reader.send(reassembly.take());
+            // If the reader is gone, the writer may still need the connection for its last frames.
+            taking_parity(connection, &mut reassembly, passing_on).await.ok();
+        }
+        tokio::task::consume_budget().await;
+    }
+    Ok(())
+}
+
+/// Waits for `event`, and leaves no datagram with QUIC meanwhile. QUIC counts a waiting datagram by its length, but one
+/// of a single byte keeps all that the kernel handed over with it, which may be 64 KiB.
+async fn taking_parity<T>(
+    connection: &Connection,
+    reassembly: &mut Reassembly,
+    event: impl Future<Output = T>,
+) -> T {
+    let mut event = pin!(event);
+    loop {
+        tokio::select! {
+            biased;
+            outcome = &mut event => return outcome,
+            Ok(datagram) = connection.read_datagram() => reassembly.add_parity(&datagram),
         }
         tokio::task::consume_budget().await;
     }
 }
 
-/// Cancelling this loses nothing.
-async fn read_piece(stream: &mut RecvStream, reassembly: &mut Reassembly) -> io::Result<()> {
-    let piece = stream.read_chunk(PIECE_BYTES_MAX, false).await?.ok_or(io::ErrorKind::UnexpectedEof)?;
-    reassembly.add_piece(piece.offset, &piece.bytes).map_err(io::Error::other)
+/// Returns whether the stream has ended. Cancelling this loses nothing.
+async fn read_piece(stream: &mut RecvStream, reassembly: &mut Reassembly) -> io::Result<bool> {
+    let Some(piece) = stream.read_chunk(PIECE_BYTES_MAX, false).await? else { return Ok(true) };
+    reassembly.add_piece(piece.offset, &piece.bytes).map_err(io::Error::other)?;
+    Ok(false)
 }

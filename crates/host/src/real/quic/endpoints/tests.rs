@@ -1,0 +1,86 @@
+use super::*;
+use crate::real::quic::transfer;
+use bulkhead_primitives::SecretKey;
+use bytes::Bytes;
+use futures::FutureExt;
+use tokio::time::{sleep, timeout};
+
+#[tokio::test]
+async fn a_stolen_ticket_gets_no_other_key_and_no_other_kind_of_link_in() {
+    let [own, peer, thief] = [0, 1, 2].map(|number| SecretKey::from_seed(&[number; 32]));
+    for (caller, kind, is_let_in) in
+        [(&thief, LinkKind::Joint, false), (&peer, LinkKind::Log, false), (&peer, LinkKind::Joint, true)]
+    {
+        let address = UdpSocket::bind("127.0.0.2:0").unwrap().local_addr().unwrap();
+        let listener =
+            Listener::bind(address, tls::server(&own).unwrap(), Arc::new(Semaphore::new(0))).unwrap();
+        let expected = listener.expect([7; 16], peer.public().clone(), LinkKind::Joint, Profile::Operator);
+        let call = async {
+            let tls = tls::client(caller, own.public(), kind).unwrap();
+            let dialler = Dialler::default();
+            let called =
+                dialler.call(address, tls, [7; 16], Profile::Operator, Duration::from_millis(10)).await;
+            called.unwrap().connection.closed().await
+        };
+        tokio::select! {
+            accepted = expected => assert!(is_let_in && accepted.is_some()),
+            _ = call => assert!(!is_let_in),
+        }
+    }
+}
+
+fn key(number: u8) -> SecretKey {
+    SecretKey::from_seed(&[number; 32])
+}
+
+fn listener_with_room_for(bidders: usize) -> (Listener, SocketAddr) {
+    let address = UdpSocket::bind("127.0.0.2:0").unwrap().local_addr().unwrap();
+    let room = Arc::new(Semaphore::new(bidders));
+    (Listener::bind(address, tls::server(&key(0)).unwrap(), room).unwrap(), address)
+}
+
+/// The bidder's end and the listener's.
+async fn call(listener: &Listener, address: SocketAddr, bidder: u8, ticket: Ticket) -> (Accepted, Accepted) {
+    let expected = listener.expect(ticket, key(bidder).public().clone(), LinkKind::Bidder, Profile::Bidder);
+    let tls = tls::client(&key(bidder), key(0).public(), LinkKind::Bidder).unwrap();
+    let dialler = Dialler::default();
+    let called = dialler.call(address, tls, ticket, Profile::Bidder, Duration::from_millis(10));
+    let (near, far) = tokio::join!(called, expected);
+    (near.unwrap(), far.unwrap())
+}
+
+#[tokio::test]
+async fn one_bidder_cannot_take_the_room_of_all() {
+    let (listener, address) = listener_with_room_for(2);
+    let _first = call(&listener, address, 1, [1; 16]).await;
+    let second = timeout(Duration::from_millis(500), call(&listener, address, 1, [2; 16])).await;
+    assert!(second.is_err(), "one key has two connections");
+    call(&listener, address, 2, [3; 16]).await;
+}
+
+/// A waiting datagram of one byte keeps all that the kernel handed over with it, which may be 64 KiB.
+#[tokio::test]
+async fn datagrams_do_not_pile_up_before_the_stream_begins_or_while_nobody_reads_it() {
+    for stream_bytes in [0, 400_000] {
+        let (listener, address) = listener_with_room_for(1);
+        let (near, far) = call(&listener, address, 1, [1; 16]).await;
+        let (to_reader, _unread) = mpsc::channel(1);
+        let attack = async {
+            let mut stream = near.connection.open_uni().await.unwrap();
+            for _ in 0..4 {
+                stream.write_all(&vec![0; stream_bytes / 4]).await.unwrap();
+                sleep(Duration::from_millis(20)).await;
+            }
+            while far.connection.stats().frame_rx.datagram < 50 {
+                near.connection.send_datagram(Bytes::from_static(&[0])).unwrap();
+                sleep(Duration::from_millis(1)).await;
+            }
+            std::iter::from_fn(|| far.connection.read_datagram().now_or_never()).count()
+        };
+        tokio::select! {
+            biased;
+            ended = transfer::receive(&far.connection, Profile::Bidder.window_bytes(), to_reader) => panic!("{ended:?}"),
+            waiting = attack => assert!(waiting < 25, "{waiting} datagrams wait"),
+        }
+    }
+}
