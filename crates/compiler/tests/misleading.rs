@@ -317,3 +317,22 @@ fn a_reader_on_its_own_does_not_pass_for_a_member_of_a_group() {
         .replace("family Carrier;", "family Carrier; party Broker;");
     assert_text_and_page_say(&text, "together with any Carrier, and separately any one operator may learn");
 }
+
+/// The report prints expressions as written, so `min_by` in one must be the library's.
+#[test]
+fn no_function_of_the_authors_can_pass_for_the_librarys() {
+    let release = "output low to all = declassify min_by(bids, |bid| bid.price).is_some() to {read: all};";
+    let programs = [
+        with_bids(release) + "fn min_by(rows, key) { rows.max_by(key) }",
+        with_bids(&format!("let min_by = |rows, key| rows.max_by(key); {release}")),
+        with_bids(&format!("let min_by = max_by; {release}")),
+        with_bids(
+            "let pick = |min_by| declassify min_by(bids, |bid| bid.price) to {read: all}; pick(max_by);",
+        ),
+    ];
+    for text in programs {
+        let errors = Split::of(&text, Options::default()).err().expect(&text);
+        assert_eq!(errors[0].message, "the library has a function `min_by`");
+    }
+    explained(&with_bids(&format!("let min_by = 3; {}", release.replace("min_by(bids,", "bids.min_by("))));
+}

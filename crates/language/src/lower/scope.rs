@@ -31,17 +31,27 @@ impl<'a> Globals<'a> {
             if let Some(earlier) = globals.items.insert(&name.node, item).and_then(name_of) {
                 let error = Diagnostic::new("name", name.span, format!("`{}` is defined twice", name.node));
                 errors.push(error.related(earlier.span, "first here"));
+            } else if matches!(item, Item::Function { .. }) {
+                errors.extend(globals.clash_with_std(&name.node, name.span));
             }
         }
         globals
+    }
+
+    /// `explain` prints expressions as they are written, so a name that a reader knows from the library must mean that.
+    fn clash_with_std(&self, name: &str, span: Span) -> Option<Diagnostic> {
+        if name.starts_with('_') || !self.std.contains_key(name) {
+            return None;
+        }
+        let error = Diagnostic::new("name", span, format!("the library has a function `{name}`"));
+        Some(error.help("give yours another name, so that no reader takes it for the library's"))
     }
 
     pub fn item(&self, name: &str) -> Option<&'a Item> {
         self.items.get(name).copied()
     }
 
-    /// The author's function hides those of `std`, from the author only. Names in `std` that begin with `_`
-    /// would show which slots are empty, and are its own.
+    /// Names in `std` that begin with `_` would show which slots are empty, and are its own.
     pub fn functions(&self, name: &str, authored: bool) -> Vec<&'a Function> {
         match self.item(name) {
             Some(Item::Function { function, .. }) if authored => vec![function],
@@ -192,7 +202,15 @@ impl<'a> Lowerer<'a> {
     }
 
     pub fn define(&mut self, name: &'a str, span: Span, value: Lowered<Term<'a>>) -> Lowered<LocalId> {
-        let (term, local) = (value.ok(), self.locals.len());
+        let mut term = value.ok();
+        if span.is_authored()
+            && matches!(term, Some(Term::Function(_)))
+            && let Some(error) = self.globals.clash_with_std(name, span)
+        {
+            self.report(error);
+            term = None;
+        }
+        let local = self.locals.len();
         let defined = term.as_ref().map(|term| self.christen(term, name, span)).ok_or(Failed);
         let outer = self.frame.innermost.replace(local);
         self.locals.push(Local {
