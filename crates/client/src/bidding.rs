@@ -328,9 +328,13 @@ impl Setting {
 
     fn seat(&self, &Order { auction, input, slot, .. }: &Order) -> Result<Seat<'_>, String> {
         let (window, party) = (self.window, self.client.party());
-        let parameters = self.listing.get(&auction);
-        let parameters =
-            parameters.ok_or_else(|| format!("round {} has no auction {auction}", window.round))?;
+        let Some(parameters) = self.listing.get(&auction) else {
+            // Operators forget the listing of a round that is over, so the auction may well have been in it.
+            if self.client.known_calendar().is_some_and(|calendar| calendar.open > window) {
+                return Err(format!("round {} has closed for this input", window.round));
+            }
+            return Err(format!("round {} has no auction {auction}", window.round));
+        };
         let form = self.client.program().form.inputs.get(usize::from(input));
         match form.ok_or("the program has no such input")? {
             form if form.stage != window.stage => Err("this input belongs to another stage".into()),

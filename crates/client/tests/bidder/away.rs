@@ -143,3 +143,15 @@ fn a_bid_that_pays_out_in_an_epoch_that_its_bidder_never_saw_is_still_read() {
         assert_eq!(json!(private), json!({"paid": 701}));
     });
 }
+
+#[test]
+fn a_bid_for_a_round_that_the_operators_have_forgotten_is_told_that_it_has_closed() {
+    test(|exchange| async move {
+        for round in 0..REMEMBERED_ROUNDS + 2 {
+            close(&exchange, round).await;
+        }
+        let carrier = exchange.client(CARRIER).await;
+        let rejection = carrier.submit(WINDOW, vec![offer(0, 400)]).await.err().unwrap();
+        assert_eq!(rejection.to_string(), "order 0: round 0 has closed for this input");
+    });
+}
