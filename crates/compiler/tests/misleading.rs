@@ -331,7 +331,7 @@ fn no_function_of_the_authors_can_pass_for_the_librarys() {
         ),
     ];
     for text in programs {
-        let errors = Split::of(&text, Options::default()).err().expect(&text);
+        let errors = Split::of(&text, Options::default()).expect_err(&text);
         assert_eq!(errors[0].message, "the library has a function `min_by`");
     }
     explained(&with_bids(&format!("let min_by = 3; {}", release.replace("min_by(bids,", "bids.min_by("))));

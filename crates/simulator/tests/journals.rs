@@ -1,5 +1,6 @@
 //! What a journal promises, held against disks that tear, fill and lose power.
 
+use bulkhead_host::SpoolBudget;
 use bulkhead_simulator::Simulation;
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -80,5 +81,22 @@ fn a_disk_can_be_old_or_empty() {
         assert_eq!(machine.boot().open_journal("j").await.unwrap().1, ["old"]);
         machine.wipe();
         assert!(machine.boot().journals().await.unwrap().is_empty());
+    });
+}
+
+#[test]
+fn a_spool_loses_nothing_while_the_disk_is_full() {
+    Simulation::new(0).run(|world| async move {
+        let machine = world.machine("a");
+        let spool = machine.boot().spool(&SpoolBudget::new(0));
+        let mut kept = Vec::new();
+        for (number, is_full) in [false, true, false].into_iter().enumerate() {
+            machine.set_disk_full(is_full);
+            kept.push(spool.keep(record(0, number)));
+            assert_eq!(kept[number].is_on_disk(), !is_full);
+        }
+        for (number, spooled) in kept.iter().enumerate() {
+            assert_eq!(spooled.read().unwrap(), record(0, number));
+        }
     });
 }
