@@ -104,6 +104,8 @@ pub struct Making {
     stuck: bool,
     pub finished: bool,
     overdue: Overdue,
+    /// For how many ticks it has waited for its turn to ask again. Zero if it does not wait for that.
+    pub queued_ticks: u32,
     /// For how many ticks a quorum of products has waited for the rest.
     pub patience_spent: u32,
 }
@@ -122,6 +124,7 @@ impl Making {
             stuck: false,
             finished: false,
             overdue: Overdue::default(),
+            queued_ticks: 0,
             patience_spent: 0,
         }
     }
@@ -270,10 +273,21 @@ impl Making {
         }
     }
 
+    /// Counts a tick. An overdue block asks at once, but one that is long overdue queues for its turn.
     pub fn retry(&mut self, context: &Context) {
-        if !self.finished && self.overdue.tick(context) {
-            self.stuck |= self.proving;
-            context.peers().for_each(|peer| self.ask(context, peer, true));
+        let is_due = self.overdue.tick(context);
+        if self.queued_ticks > 0 || (is_due && self.overdue.is_long_overdue(context)) {
+            self.queued_ticks = self.queued_ticks.saturating_add(1);
+        } else if is_due {
+            self.ask_everyone(context);
+        }
+    }
+
+    pub fn ask_everyone(&mut self, context: &Context) {
+        self.queued_ticks = 0;
+        self.stuck |= self.proving;
+        for peer in context.peers() {
+            self.ask(context, peer, true);
         }
     }
 

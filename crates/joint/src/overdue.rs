@@ -14,8 +14,17 @@ impl Overdue {
     /// Whether to look into it now: 2, 4 and 8 ticks after the declared round trip, and then after every 8.
     pub fn tick(&mut self, context: &Context) -> bool {
         self.0 = self.0.wrapping_add(1);
-        let trip_ticks = context.network.round_trip.as_millis() / RETRY_TICK.as_millis();
-        let late_ticks = u128::from(self.0).saturating_sub(trip_ticks);
+        let late_ticks = self.late_ticks(context);
         matches!(late_ticks, 2 | 4) || (late_ticks > 0 && late_ticks.is_multiple_of(8))
+    }
+
+    /// Whether looking into it twice has not helped.
+    pub fn is_long_overdue(&self, context: &Context) -> bool {
+        self.late_ticks(context) > 4
+    }
+
+    fn late_ticks(&self, context: &Context) -> u128 {
+        let trip_ticks = context.network.round_trip.as_millis() / RETRY_TICK.as_millis();
+        u128::from(self.0).saturating_sub(trip_ticks)
     }
 }

@@ -14,6 +14,7 @@ use crate::{
 use bulkhead_primitives::{Instant, OperatorId};
 use bulkhead_sharing::{Shape, Template, triples::Corrections};
 use std::{
+    cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
     time::Duration,
@@ -43,6 +44,10 @@ const EARLY_BLOCKS: u32 = 128;
 
 /// So many old blocks may wait for work that one peer has asked of us. It asks for the rest again.
 const REVIVED_BLOCKS: u32 = 256;
+
+/// So many long overdue blocks ask again at each tick, the needed ones first. If all of them asked at once, a link that
+/// breaks under a burst would lose the same end of it every time, and the streams may be waiting for just that end.
+const LONG_OVERDUE_BLOCKS_A_TICK: usize = 16;
 
 /// On a slow network more blocks must be in flight to keep up the same rate: so many times as many.
 fn stretch(context: &Context) -> u32 {
@@ -112,6 +117,12 @@ pub struct Pool {
 enum Urgency {
     Needed,
     AheadOfNeed,
+}
+
+impl Urgency {
+    fn of(supply: &Supply, index: u32) -> Self {
+        if index < supply.needed { Self::Needed } else { Self::AheadOfNeed }
+    }
 }
 
 impl Pool {
@@ -352,7 +363,7 @@ impl Pool {
         if block.awaits_stragglers(turn.context) {
             turn.signals.stragglers.notify_one();
         }
-        let urgency = if index < supply.needed { Urgency::Needed } else { Urgency::AheadOfNeed };
+        let urgency = Urgency::of(supply, index);
         if block.next_job(turn.context).is_some() && self.stirred.insert((urgency, index, series)) {
             turn.signals.work.notify_one();
         }
@@ -430,6 +441,22 @@ impl Pool {
 
     pub fn retry(&mut self, turn: Turn) {
         self.for_unfinished(turn, |block| block.retry(turn.context));
+
+        let mut queue = Vec::new();
+        for (&series, supply) in &self.supplies {
+            for (&index, block) in supply.blocks.range(supply.in_the_making.clone()) {
+                if !block.finished && block.queued_ticks > 0 {
+                    queue.push((Urgency::of(supply, index), Reverse(block.queued_ticks), index, series));
+                }
+            }
+        }
+        queue.sort_unstable();
+        for (_, _, index, series) in queue.into_iter().take(LONG_OVERDUE_BLOCKS_A_TICK) {
+            if let Some(block) = self.supply(series).blocks.get_mut(&index) {
+                block.ask_everyone(turn.context);
+            }
+            self.stir(turn, series, index);
+        }
     }
 
     /// Returns whether any block still waits for stragglers.

@@ -5,7 +5,10 @@ use crate::{
     cluster::{circuit_ands, shape, simulate},
     is_claim, is_products,
 };
-use bulkhead_joint::wire::{Message, Part};
+use bulkhead_joint::{
+    Network,
+    wire::{Message, Part},
+};
 use bulkhead_primitives::{
     Committee::{Four, Seven},
     OperatorId,
@@ -171,6 +174,40 @@ fn a_peer_asks_at_once_for_what_an_old_link_lost() {
     };
     let (told, untold) = (finish(true), finish(false));
     assert!(told < SECOND / 10 && untold > SECOND / 2, "{told:?} and {untold:?}");
+}
+
+/// After an outage, each link carries only the start of a burst of probes. The first stream's blocks never get an
+/// answer, and are enough to fill that start every time.
+#[test]
+fn blocks_that_stay_overdue_do_not_crowd_out_the_others() {
+    const BLOCKS_A_STREAM: u64 = 16;
+    simulate(Four, 10, |cluster, world| async move {
+        // On so long a link, all these blocks are in the making at once.
+        cluster.declare(Network { round_trip: SECOND / 2, ..Network::LOCAL });
+        cluster.tamper(|_, _, _, _| None);
+        cluster.start(0..4);
+        let stream_ands = BLOCKS_A_STREAM * shape().block_ands();
+        for operator in 0..4 {
+            cluster.operator(operator).want(&Usage::of_ands(2 * stream_ands), 2);
+        }
+        world.sleep(3 * SECOND).await;
+
+        let clock = world.clone();
+        let mut bursts = BTreeMap::new();
+        cluster.tamper(move |_, from, to, message| {
+            let Message::Block { series, part, .. } = &message else { return Some(message) };
+            if matches!(part, Part::Probe(_)) {
+                let probes = bursts.entry((from, to, clock.elapsed().as_millis() / 50)).or_insert(0);
+                *probes += 1;
+                if *probes > BLOCKS_A_STREAM {
+                    return None;
+                }
+            }
+            (series.stream != 0).then_some(message)
+        });
+        world.sleep(5 * SECOND).await;
+        assert_eq!(cluster.operator(0).ready_ands(), stream_ands);
+    });
 }
 
 /// Five run ahead of two laggards, two of the five fall silent, and the laggards are needed.
