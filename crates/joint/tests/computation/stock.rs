@@ -4,15 +4,15 @@ use crate::{
     NOBODY,
     cluster::{Cluster, SHARD, circuit_ands, shape, simulate},
 };
-use bulkhead_joint::{Config, Leftovers, wire::Message};
+use bulkhead_joint::{Config, Leftovers, Network, wire::{Message, Part, Series, Want}};
 use bulkhead_primitives::{Committee::Seven, Window};
 use bulkhead_sharing::{
-    CircuitsSerial, GROUP_WORDS, Joint, Positions, Shares, StockCursor, Template, Usage,
+    CircuitsSerial, GROUP_WORDS, Joint, Positions, Shape, Shares, StockCursor, Template, Usage,
     mask_ledger::{self, Purpose},
 };
 use bulkhead_simulator::World;
 use futures::future::join_all;
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 const SECOND_WINDOW: Window = Window { round: 1, ..SHARD.window };
 const AT_REST: Duration = Duration::from_secs(10);
@@ -204,5 +204,106 @@ fn leftovers_keep_no_seeds_alive() {
         cluster.kill(0);
         world.sleep(AT_REST).await;
         assert_eq!(std::sync::Arc::strong_count(&seeds), holders);
+    });
+}
+
+/// In `asker`'s name, asks operators 0 to 3 to prove these blocks of each stream.
+fn ask_for_proofs(cluster: &Cluster, asker: u8, blocks: Range<u32>) {
+    for index in blocks {
+        for stream in 0..shape().streams() {
+            let series = Series { stream, template: Template::AND };
+            for to in 0..4 {
+                cluster.post(asker, to, &Message::Block { series, index, part: Part::Probe(Want::Claim) });
+            }
+        }
+    }
+}
+
+/// How many blocks operator 0 has proved since the last call.
+fn proofs_sent(cluster: &Cluster) -> u32 {
+    let mut proofs = 0;
+    for (from, to, message) in cluster.take_sent() {
+        if (from, to) == (0, 1) && matches!(message, Message::Block { part: Part::Claim { .. }, .. }) {
+            proofs += 1;
+        }
+    }
+    proofs
+}
+
+/// Of one stream.
+fn blocks_a_window() -> u32 {
+    (circuit_ands() / shape().block_ands()) as u32 / u32::from(shape().streams())
+}
+
+const SLOW: Network = Network { round_trip: Duration::from_millis(20), bytes_a_second: 1_000_000 };
+
+#[test]
+fn a_cheater_cannot_have_the_spare_stock_proved_while_the_streams_run() {
+    simulate(Seven, 12, |cluster, world| async move {
+        let positions = first_window(&cluster, &world, 7, 6).await;
+        go_on(&cluster, 0..7, &positions);
+        // So that the streams are still running when the last request comes.
+        cluster.slow_down(SLOW);
+        let evaluation = cluster.evaluate(0..7);
+        for window in 3..6 {
+            ask_for_proofs(&cluster, 6, window * blocks_a_window()..(window + 1) * blocks_a_window());
+            world.sleep(Duration::from_millis(200)).await;
+        }
+        evaluation.await;
+        assert_eq!(proofs_sent(&cluster), 0);
+    });
+}
+
+#[test]
+fn before_the_close_the_spare_stock_is_proved_at_the_usual_pace() {
+    simulate(Seven, 13, |cluster, world| async move {
+        let positions = first_window(&cluster, &world, 7, 4).await;
+        cluster.declare(SLOW);
+        go_on(&cluster, 0..7, &positions);
+        ask_for_proofs(&cluster, 6, 2 * blocks_a_window()..2 * blocks_a_window() + 40);
+        // Half of the link has room for eleven blocks in this time.
+        world.sleep(Duration::from_millis(100)).await;
+        let at_once = proofs_sent(&cluster);
+        assert!(at_once <= 20, "{at_once}");
+        world.sleep(AT_REST).await;
+        assert_eq!(at_once + proofs_sent(&cluster), 80);
+    });
+}
+
+/// It had asked for much of the stock when the streams began, and those requests now wait for good.
+#[test]
+fn a_restarted_operators_requests_for_spare_blocks_leave_room_for_those_that_it_needs() {
+    simulate(Seven, 14, |cluster, world| async move {
+        let positions = first_window(&cluster, &world, 7, 7).await;
+        cluster.kill(5);
+        cluster.kill(6);
+        go_on(&cluster, 0..4, &positions);
+        cluster.start_with(4, second_config(&cluster, 4, &positions), None);
+        ask_for_proofs(&cluster, 4, 3 * blocks_a_window()..7 * blocks_a_window());
+        cluster.evaluate(0..5).await;
+    });
+}
+
+/// A window needs more than a peer may otherwise fetch again in two seconds.
+#[test]
+fn a_restarted_operator_fetches_a_windows_inherited_blocks_as_fast_as_new_ones() {
+    simulate(Seven, 15, |cluster, world| async move {
+        let shape = Shape::new(2, 8).unwrap();
+        let usage = Usage::of_ands(8 * (17 << 20));
+        let config = |operator| Config { shape, ..cluster.config(operator) };
+        for operator in 0..7 {
+            cluster.start_with(operator, config(operator), None);
+            cluster.operator(operator).want(&usage, shape.streams());
+        }
+        world.sleep(AT_REST).await;
+        cluster.take_sent();
+
+        for operator in 0..7 {
+            let leftovers = (operator > 0).then(|| cluster.operator(operator).leftovers());
+            cluster.start_with(operator, Config { shard: SECOND_WINDOW.shard(0), ..config(operator) }, leftovers);
+            cluster.operator(operator).want(&usage, shape.streams());
+        }
+        world.sleep(Duration::from_millis(700)).await;
+        assert_eq!(cluster.operator(0).ready_ands(), cluster.operator(1).ready_ands());
     });
 }
