@@ -7,7 +7,9 @@ use crate::{
 };
 use bulkhead_host::{DiskError, Host, Spool};
 use bulkhead_primitives::{Committee, Instant, OperatorId, Roster, SecretKey, Shard, Signed, Statement};
-use bulkhead_sharing::{CircuitsSerial, Evidence, Positions, Seeds, Shape, StockName, triples::Block};
+use bulkhead_sharing::{
+    CircuitsSerial, Evidence, Positions, Seeds, Shape, StockName, Template, triples::Block,
+};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use std::sync::Arc;
@@ -137,6 +139,15 @@ impl Context {
         let mut peers = self.peers.lock();
         self.peers().for_each(|peer| peers[peer].credit_bytes += frame.len() as u64 + 2 * REQUEST_BYTES);
         frame
+    }
+
+    /// Lets each peer fetch so many inherited blocks once, as it could if this window had sent them.
+    pub fn credit_blocks(&self, blocks: u32, template: Template) {
+        let block_bytes = self.shape.of_template(template).block_bytes() as u64 + 4 * REQUEST_BYTES;
+        let mut peers = self.peers.lock();
+        for peer in self.peers() {
+            peers[peer].credit_bytes += u64::from(blocks) * block_bytes;
+        }
     }
 
     /// Charges for a request. If this is false, ignore it.

@@ -44,6 +44,8 @@ const EARLY_BLOCKS: u32 = 128;
 
 /// So many old blocks may wait for work that one peer has asked of us. It asks for the rest again.
 const REVIVED_BLOCKS: u32 = 256;
+/// Work on a block that no stream needs may be postponed for good, so it must leave room for the others.
+const REVIVED_UNNEEDED_BLOCKS: u32 = REVIVED_BLOCKS / 2;
 
 /// So many long overdue blocks ask again at each tick, the needed ones first. If all of them asked at once, a link that
 /// breaks under a burst would lose the same end of it every time, and the streams may be waiting for just that end.
@@ -101,6 +103,9 @@ pub struct Pool {
     supplies: BTreeMap<Series, Supply>,
     /// The started blocks that may have a job. Those that a stream needs come first, and then the lowest.
     stirred: BTreeSet<(Urgency, u32, Series)>,
+    /// Finished blocks that this window is not expected to use, and that a peer has asked us to make again or to prove.
+    /// A stock holds several windows' worth, so doing that at once would let one cheater fill every link at the close.
+    postponed: BTreeSet<(Series, u32)>,
     /// How many unstarted blocks we keep messages for on each peer's word.
     early_blocks: Each<u32>,
     revived_blocks: Each<u32>,
@@ -219,6 +224,7 @@ impl Pool {
         }
         for &(series, end) in wanted {
             self.supply(series).wanted = end;
+            self.release_expected_blocks(turn, series);
         }
         for &(series, end) in spare {
             self.supply(series).spare = end;
@@ -230,7 +236,21 @@ impl Pool {
     pub fn need(&mut self, turn: Turn, series: Series, blocks: u32) {
         let supply = self.supply(series);
         supply.needed = supply.needed.max(blocks + supply.lead);
+        self.release_expected_blocks(turn, series);
         self.start_urgent_blocks(turn, series);
+    }
+
+    /// A peer that lacks the blocks which this window is expected to use gets them without delay.
+    fn release_expected_blocks(&mut self, turn: Turn, series: Series) {
+        let supply = self.supply(series);
+        let expected = supply.expected();
+        let blocks = supply.take_uncredited(expected);
+        turn.context.credit_blocks(blocks, series.template);
+
+        while let Some(&(_, index)) = self.postponed.range((series, 0)..(series, expected)).next() {
+            self.postponed.remove(&(series, index));
+            self.stir(turn, series, index);
+        }
     }
 
     pub fn note_missed(&mut self, turn: Turn, from: OperatorId, series: Series, blocks: u32) {
@@ -251,8 +271,9 @@ impl Pool {
         }
         supply.hear(turn.context, from, count);
 
+        let revived_max = if index < supply.needed { REVIVED_BLOCKS } else { REVIVED_UNNEEDED_BLOCKS };
         if let Some(slot @ Some(_)) = supply.retired_slot(index) {
-            if self.revived_blocks[from] == REVIVED_BLOCKS {
+            if self.revived_blocks[from] >= revived_max {
                 return;
             }
             let revived =
@@ -291,16 +312,24 @@ impl Pool {
         }
     }
 
-    /// Starts wanted blocks as far as the pace allows. Returns when to go on, if any could be started then.
+    /// Starts wanted blocks, and then postponed work, as far as the pace allows. Returns when to go on, if there is more.
     fn start_wanted_blocks(&mut self, turn: Turn) -> Option<Instant> {
-        while self.has_memory(turn.context) {
-            let series = self.next_to_fill(turn.context)?;
+        loop {
+            let to_fill = if self.has_memory(turn.context) { self.next_to_fill(turn.context) } else { None };
+            if to_fill.is_none() && (self.evaluating || self.postponed.is_empty()) {
+                return None;
+            }
             if self.link_free_at > turn.context.host.now() + BURST {
                 return Some(self.link_free_at);
             }
-            self.start_next_block(turn, series);
+            if let Some(series) = to_fill {
+                self.start_next_block(turn, series);
+            } else if let Some((series, index)) = self.postponed.pop_first() {
+                self.book_link(turn.context, series, SPARE_LINK_PARTS);
+                self.stirred.insert((Urgency::AheadOfNeed, index, series));
+                turn.signals.work.notify_one();
+            }
         }
-        None
     }
 
     fn next_to_fill(&self, context: &Context) -> Option<Series> {
@@ -321,15 +350,20 @@ impl Pool {
         parts.min().map(|(_, series)| series)
     }
 
-    fn start_next_block(&mut self, turn: Turn, series: Series) {
-        let context = turn.context;
+    /// Counts one block's products against the pace.
+    fn book_link(&mut self, context: &Context, series: Series, link_parts: u32) {
         let bytes = context.shape.of_template(series.template).block_bytes() * context.peers().count();
         let link_time = Duration::from_secs(bytes as u64)
             / context.network.bytes_a_second.clamp(1, u32::MAX.into()) as u32;
-        let supply = self.supply(series);
-        let is_spare = (supply.wanted.max(supply.needed)..supply.spare).contains(&supply.in_the_making.end);
-        let link_parts = if is_spare { SPARE_LINK_PARTS } else { self.pace(context).link_parts };
         self.link_free_at = self.link_free_at.max(context.host.now()) + link_time * link_parts;
+    }
+
+    fn start_next_block(&mut self, turn: Turn, series: Series) {
+        let context = turn.context;
+        let supply = self.supply(series);
+        let is_spare = (supply.expected()..supply.spare).contains(&supply.in_the_making.end);
+        let link_parts = if is_spare { SPARE_LINK_PARTS } else { self.pace(context).link_parts };
+        self.book_link(context, series, link_parts);
         self.made_products += context.shape.of_template(series.template).block_ands();
 
         let supply = self.supplies.entry(series).or_default();
@@ -364,7 +398,14 @@ impl Pool {
             turn.signals.stragglers.notify_one();
         }
         let urgency = Urgency::of(supply, index);
-        if block.next_job(turn.context).is_some() && self.stirred.insert((urgency, index, series)) {
+        let Some(job) = block.next_job(turn.context) else { return };
+        let sends_products = matches!(job, Job::Multiply | Job::Prove);
+        if sends_products && block.finished && index >= supply.expected() {
+            let is_released = self.stirred.contains(&(urgency, index, series));
+            if !is_released && self.postponed.insert((series, index)) {
+                turn.signals.unstarted.notify_one();
+            }
+        } else if self.stirred.insert((urgency, index, series)) {
             turn.signals.work.notify_one();
         }
     }

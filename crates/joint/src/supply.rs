@@ -26,6 +26,8 @@ pub struct Supply {
     pub ready: BTreeMap<u32, Arc<Corrections>>,
     /// The block that was taken last. The next window may use the rest of it.
     in_use: Option<(u32, Arc<Corrections>)>,
+    /// The inherited blocks for which the peers have no credit yet.
+    uncredited: Range<u32>,
     /// From the first block that is not finished to the first that is not started.
     pub in_the_making: Range<u32>,
     /// The blocks that we have not started and keep messages for, each with the peer that spoke of it first.
@@ -48,7 +50,7 @@ pub struct Supply {
 
 impl Supply {
     pub fn starting_at(first: u32) -> Self {
-        Self { first, in_the_making: first..first, ..Self::default() }
+        Self { first, in_the_making: first..first, uncredited: first..first, ..Self::default() }
     }
 
     /// Takes the first block that is not started, as an earlier window finished it.
@@ -57,6 +59,20 @@ impl Supply {
         self.ready.insert(index, corrections);
         self.retired.push(Some(retired.kept_in(&context.spool)));
         self.in_the_making = index + 1..index + 1;
+        self.uncredited.end = index + 1;
+    }
+
+    /// This window is expected to use the blocks below this.
+    pub fn expected(&self) -> u32 {
+        self.needed.max(self.wanted)
+    }
+
+    /// How many inherited blocks lie below `end`, and were not counted by an earlier call.
+    pub fn take_uncredited(&mut self, end: u32) -> u32 {
+        let end = end.clamp(self.uncredited.start, self.uncredited.end);
+        let blocks = end - self.uncredited.start;
+        self.uncredited.start = end;
+        blocks
     }
 
     /// The finished blocks that are not used up.

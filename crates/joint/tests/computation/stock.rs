@@ -4,7 +4,10 @@ use crate::{
     NOBODY,
     cluster::{Cluster, SHARD, circuit_ands, shape, simulate},
 };
-use bulkhead_joint::{Config, Leftovers, Network, wire::{Message, Part, Series, Want}};
+use bulkhead_joint::{
+    Config, Leftovers, Network,
+    wire::{Message, Part, Series, Want},
+};
 use bulkhead_primitives::{Committee::Seven, Window};
 use bulkhead_sharing::{
     CircuitsSerial, GROUP_WORDS, Joint, Positions, Shape, Shares, StockCursor, Template, Usage,
@@ -261,7 +264,7 @@ fn before_the_close_the_spare_stock_is_proved_at_the_usual_pace() {
         cluster.declare(SLOW);
         go_on(&cluster, 0..7, &positions);
         ask_for_proofs(&cluster, 6, 2 * blocks_a_window()..2 * blocks_a_window() + 40);
-        // Half of the link has room for eleven blocks in this time.
+        // Even half of the link has room for only eleven blocks in this time.
         world.sleep(Duration::from_millis(100)).await;
         let at_once = proofs_sent(&cluster);
         assert!(at_once <= 20, "{at_once}");
@@ -300,7 +303,11 @@ fn a_restarted_operator_fetches_a_windows_inherited_blocks_as_fast_as_new_ones()
 
         for operator in 0..7 {
             let leftovers = (operator > 0).then(|| cluster.operator(operator).leftovers());
-            cluster.start_with(operator, Config { shard: SECOND_WINDOW.shard(0), ..config(operator) }, leftovers);
+            cluster.start_with(
+                operator,
+                Config { shard: SECOND_WINDOW.shard(0), ..config(operator) },
+                leftovers,
+            );
             cluster.operator(operator).want(&usage, shape.streams());
         }
         world.sleep(Duration::from_millis(700)).await;
