@@ -277,3 +277,37 @@ fn seeds_are_kept_until_the_windows_that_need_them_are_stored() {
     scenario.policy.old_seeds_s = 1;
     restart_one_shard_just_after_a_result(scenario, 3, Duration::from_secs(20));
 }
+
+/// Workers that have stored a record compute it no more. So with two dead, the three that lost it are too few to
+/// compute it again, and must take it from two peers, who are too few to confirm its length.
+#[test]
+fn a_record_that_only_two_have_stored_reaches_the_rest() {
+    let mut scenario = scenario(&[[1, 2].as_slice(); 3], distinct_deposit);
+    Arc::get_mut(&mut scenario.exchanges[0]).unwrap().program.shards = 1;
+    let worker = |operator| Member::Node(Node { operator: OperatorId(operator), worker: Some(0) });
+    let staged = stage(0, scenario, async |cluster| {
+        let until_read = async |round| {
+            while !cluster.history.facts().results.keys().any(|(window, _)| window.round == round) {
+                cluster.world.sleep(Duration::from_millis(2)).await;
+            }
+        };
+        until_read(0).await;
+        for operator in 5..7 {
+            cluster.machine(&worker(operator)).kill();
+        }
+        until_read(1).await;
+        cluster.world.sleep(Duration::from_millis(100)).await;
+        for operator in 0..3 {
+            cluster.machine(&worker(operator)).kill();
+        }
+        cluster.world.sleep(Duration::from_secs(1)).await;
+        for operator in 0..3 {
+            cluster.boot(&worker(operator));
+        }
+        until_read(2).await;
+        for operator in 5..7 {
+            cluster.boot(&worker(operator));
+        }
+    });
+    assert!(staged.unwrap().took("record-adopted") >= 3);
+}

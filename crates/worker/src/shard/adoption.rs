@@ -26,7 +26,7 @@ use tokio::sync::mpsc;
 /// A peer is passed over if its pieces take longer than this each, on average, times the laps so far.
 const PIECE_TIME: Duration = Duration::from_secs(2);
 const PIECES_AT_ONCE: usize = 4;
-/// That a record is longer than this we believe only of so many peers that one is honest.
+/// That a record is this much longer than the sheets which we hold, we believe only of so many peers that one is honest.
 const UNCONFIRMED_PIECES_MAX: u32 = 256;
 
 /// Where the pieces of each record that we are fetching go.
@@ -131,7 +131,18 @@ impl<'a> Download<'a> {
         worker.host.timeout(timing::HEDGE * self.laps.min(8), gather).await;
         let is_confirmed = offers.len() >= committee.witnesses();
         let shortest = offers.into_iter().min_by_key(|(_, piece)| piece.of);
-        shortest.filter(|(_, piece)| is_confirmed || piece.of <= UNCONFIRMED_PIECES_MAX)
+        shortest.filter(|(_, piece)| is_confirmed || piece.of <= self.plausible_pieces())
+    }
+
+    /// Perhaps only one honest peer has the record, while the rest are too few to compute it again. So its length must
+    /// not need confirming merely because the window had many bids.
+    fn plausible_pieces(&self) -> u32 {
+        let Some(mailbox) = self.post.mailbox(self.window) else { return UNCONFIRMED_PIECES_MAX };
+        let sheet_bytes: u64 = mailbox.handover.read(|handover| {
+            handover.sheets.iter().map(|sheet| u64::from(sheet.summary().weight_bytes)).sum()
+        });
+        let sheet_pieces = u32::try_from(sheet_bytes.div_ceil(PIECE_BYTES as u64)).unwrap_or(u32::MAX);
+        sheet_pieces.saturating_add(UNCONFIRMED_PIECES_MAX)
     }
 
     async fn fetch(&mut self, peer: OperatorId, first: Piece) -> EncodedRecord {
