@@ -13,7 +13,8 @@
 //!   prove instead. No value and no accusation depends on one.
 //! - **A peer's reach is limited.** It can make us buffer, for each stream, a few megabytes or a few times what
 //!   the declared link holds in flight. It can make us resend what we
-//!   sent at a limited rate, and prove or answer once for each block that an honest operator wants.
+//!   sent at a limited rate, and prove or answer once for each block that an honest operator wants. Work on
+//!   a block that this window is not expected to use waits its turn, and never runs beside the streams.
 //!
 //! A window takes its products from a [stock](bulkhead_sharing::StockName) that earlier windows may have drawn on, and
 //! their [`Leftovers`] save making its blocks again. Nothing else passes from one computation to the next.
