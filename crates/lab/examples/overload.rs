@@ -1,8 +1,10 @@
 //! Two cheaters flood each kind of message in turn, while the honest nodes' work takes virtual time.
 //!
-//! The times are virtual, and so the same on every machine. Run with `--nocapture` to see them.
+//! `cargo run -p bulkhead-lab --example overload` tries every kind, prints the waits, and fails if one reaches 2 s.
+//! The waits are virtual, and so the same on every machine. The run takes minutes, since seven nodes really do the
+//! work, so `cargo test` tries only the first kind.
 
-#![expect(clippy::unwrap_used, reason = "a test fails by panicking")]
+#![expect(clippy::unwrap_used, reason = "a check fails by panicking")]
 
 use bulkhead_lab::{
     cheaters::{Cheat, OVERLOAD_KINDS},
@@ -74,20 +76,16 @@ fn assert_floods_cost_little(rounds: u64, hop: Duration, wait_max: Duration) {
     assert_eq!(waits.len() as u64, rounds);
 }
 
+fn main() {
+    let near = Duration::from_millis(1);
+    let far_apart = Duration::from_millis(30);
+    for hop in [near, far_apart] {
+        assert_floods_cost_little(OVERLOAD_KINDS, hop, WAIT_MAX);
+    }
+}
+
 /// The first kind: entries of a megabyte, and frames that swell when they are decoded.
 #[test]
 fn a_flood_of_large_frames_leaves_the_control_nodes_most_of_their_time() {
     assert_floods_cost_little(1, Duration::from_millis(1), Duration::from_millis(300));
-}
-
-#[test]
-#[ignore = "it takes minutes, since seven nodes really do the work"]
-fn no_kind_of_flood_holds_a_round_up_for_two_seconds_among_operators_that_are_near() {
-    assert_floods_cost_little(OVERLOAD_KINDS, Duration::from_millis(1), WAIT_MAX);
-}
-
-#[test]
-#[ignore = "it takes minutes, since seven nodes really do the work"]
-fn nor_among_operators_that_are_far_apart() {
-    assert_floods_cost_little(OVERLOAD_KINDS, Duration::from_millis(30), WAIT_MAX);
 }
