@@ -34,18 +34,23 @@ impl Meddler for Observer {
 
 #[test]
 fn the_log_rests_only_while_all_is_well_and_the_close_is_far() {
-    assert_rests(|message| matches!(message, Message::Log(Log::Pulse(_))), |_| true, 2);
+    assert_rests(|message| matches!(message, Message::Log(Log::Pulse(_))), |_| true, 48, 2);
 }
 
 #[test]
 fn control_nodes_rest_only_while_all_shards_are_served_and_the_close_is_far() {
     let is_standing = |message: &Message| matches!(message, Message::Control(Control::Standing(_)));
-    assert_rests(is_standing, |node| node.worker.is_some(), 5);
+    assert_rests(is_standing, |node| node.worker.is_some(), 50, 5);
 }
 
-/// Far from the close, the nodes of operator 3 that `is_paused` picks stand still for a while, which must be noticed
-/// within so many seconds.
-fn assert_rests(is_counted: fn(&Message) -> bool, is_paused: fn(&Node) -> bool, noticed_s: u64) {
+/// Far from the close, the nodes of operator 3 that `is_paused` picks stand still from `paused_s` before it, which must
+/// be noticed within `noticed_s`.
+fn assert_rests(
+    is_counted: fn(&Message) -> bool,
+    is_paused: fn(&Node) -> bool,
+    paused_s: u64,
+    noticed_s: u64,
+) {
     let workload = Arbitrary { rounds: 1, auctions: 2, members: 3, ..Arbitrary::default() };
     let mut scenario = Scenario::calm().deploying(LANE, |interface| workload.generate(interface)).unwrap();
     Arc::get_mut(&mut scenario.exchanges[0]).unwrap().period = Duration::from_secs(60);
@@ -62,7 +67,7 @@ fn assert_rests(is_counted: fn(&Message) -> bool, is_paused: fn(&Node) -> bool, 
         close = Time { unix_micros: first_close.await };
         let nodes = cluster.nodes_of(OperatorId(3)).filter(is_paused);
         let machines: Vec<_> = nodes.map(|node| cluster.machine(&Member::Node(node))).collect();
-        cluster.world.host().sleep_until_wall_clock(close - Duration::from_secs(50)).await;
+        cluster.world.host().sleep_until_wall_clock(close - Duration::from_secs(paused_s)).await;
         machines.iter().for_each(|machine| machine.pause());
         cluster.world.host().sleep_until_wall_clock(close - Duration::from_secs(40)).await;
         machines.iter().for_each(|machine| machine.resume());
@@ -75,7 +80,7 @@ fn assert_rests(is_counted: fn(&Message) -> bool, is_paused: fn(&Node) -> bool, 
         pulses.lock().iter().filter(|sent| span.contains(sent)).count()
     };
     assert!(in_five_seconds_from(55) <= ALL_PULSES / 4, "idle");
-    assert!(in_five_seconds_from(50 - noticed_s) >= ALL_PULSES - 6, "a peer is silent");
+    assert!(in_five_seconds_from(paused_s - noticed_s) >= ALL_PULSES - 6, "a peer is silent");
     assert!(in_five_seconds_from(36) <= ALL_PULSES / 4, "idle again");
     assert!(in_five_seconds_from(29) >= ALL_PULSES - 6, "the close is near");
 }
