@@ -6,6 +6,7 @@ by history.py and `bulkhead audit`. A run that fails keeps its folder. Exits as 
 is broken, and with 3 if only one that depends on speed is.
 """
 import argparse
+import json
 import re
 import shutil
 import subprocess
@@ -26,7 +27,7 @@ WINDOW_S = 15
 PATIENCE_S = 120
 COMEBACK_S = 5
 SMALL = "--auctions 40 --bids 30 --carriers 8 --shippers 12 --sheets 40"
-FAULT = re.compile(r"([a-z-]+):([\w,]+)(?:\.\d+)?(?:@(-?[\d.]+)(?:\+([\d.]+))?)?")
+FAULT = re.compile(r"([a-z-]+):([\w,]+)(?:\.\d+)?(?:@(?:(-?[\d.]+)|result\d+)(?:\+([\d.]+))?)?")
 CHEATS = {"lie", "omit", "two-faced", "silent", "false-outage"}
 FAR = "--rtt-ms 60 --mbit 1000"
 
@@ -47,6 +48,8 @@ class Schedule:
     flooded: bool = False
     # The rounds whose rush the faults surely break, as in 0,1.
     must_move: str = ""
+    # The rounds that must go on with an earlier round's stock of products.
+    must_inherit: str = ""
 
     def parsed(self):
         """Each fault as (kind, operator, start, end), with times in seconds from the first close or None."""
@@ -101,6 +104,16 @@ SCHEDULES = [
     Schedule("blackout-in-clearing", "capacity", 1, "blackout:all@0.7+3", many_faulty=True, outage=True),
     Schedule("state-and-wipes", "budget", 4, "lie:0 wipe:2@0.1+1 wipe:2.1@14+1 rollback:2@30.1+1", "--workers 3"),
     Schedule("state-and-blackout", "budget", 4, "blackout:all@15.2+3", "--workers 2", many_faulty=True, outage=True),
+    Schedule("shards-partitioned", "lane", 3, "partition:0,1,2@-5+14", "--workers 3", many_faulty=True, outage=True,
+             must_move="0"),
+    # Only one of the three shards has an outage.
+    Schedule("one-shard-paused", "lane", 2, each("pause", (0.1, 2.1, 4.1), "@-3+5"), "--workers 3", many_faulty=True),
+    # Each replaced folder is started twice. In the last round, nothing goes without both successors.
+    Schedule("replaced-reboot", "lane", 4, "wipe:2@-13+1 wipe:5.0@-13+1 revive:2@-4+7 revive:5.0@-4+7 "
+             "revive:2@11+7 revive:5.0@11+7 kill:0@33 kill:1@33"),
+    # A result reaches its bidder before it is on any disk. First one shard's workers die in that moment, then all.
+    Schedule("killed-after-results", "budget", 4,
+             each("kill", [f"{n}.1" for n in range(7)], "@result1+1") + " kill:all@result2+1", "--workers 2", many_faulty=True),
     # At 60 ms the compiler uses wide gates and folded openings. The computation starts 0.2 s after the close on a
     # quiet machine and 2 s on a busy one, and lasts for seconds, so the faults are staggered. `lane` can be done a second
     # after its close, so a fault that comes later than that needs another round.
@@ -117,6 +130,8 @@ SCHEDULES = [
     Schedule("far-split-midway", "capacity", 1, "lie:2 partition:0,2,5@2.5+4", FAR, many_faulty=True, outage=True),
     Schedule("far-long-rush", "lane", 1, "lie:5 kill:leader@0", FAR, window_s=60),
     Schedule("far-state", "budget", 4, "lie:4 wipe:6@0.8+1 kill:6@16.5+1 wipe:6@31+1", f"{FAR} --workers 2"),
+    Schedule("far-stock", "lane", 6, "lie:6 kill:1@result0+1 kill:2@15.8+1 wipe:3@result2+1 kill:all@result3+1 rollback:4@60.8+1",
+             FAR, many_faulty=True, must_inherit="1,2,3,5"),
 ]
 
 
@@ -143,6 +158,16 @@ def write_workload(schedule, folder, small):
         budget.convert(folder, seed)
 
 
+def revivals(said):
+    """From the lab's output, each time that a replaced folder ran, as NODE@A..B."""
+    spans = []
+    for found in re.finditer(r"revived node=(operator-(\d)/\S+) at=(\d+)", said):
+        node, operator, start_us = found.groups()
+        end = re.search(rf"ends fault=Revive target=\w+\(OperatorId\({operator}\).* at=(\d+)", said[found.end():])
+        spans.append(f"{node}@{start_us}..{end[1]}")
+    return spans
+
+
 def conditions(schedule, struck_us, out):
     """What history.py is told of the run."""
     faults = list(schedule.parsed())
@@ -156,6 +181,8 @@ def conditions(schedule, struck_us, out):
         options += ["--must-name", ",".join(liars)]
     if schedule.must_move:
         options += ["--must-move", schedule.must_move]
+    if schedule.must_inherit:
+        options += ["--must-inherit", schedule.must_inherit]
     kinds = {kind for kind, *_ in faults}
     if schedule.outage and "partition" in kinds:
         options.append("--partitioned")
@@ -178,12 +205,13 @@ def logged(out, pattern):
 
 
 def count_midway(struck_us, out):
-    """How many faults struck between a round's choice of circuits and its publication."""
+    """How many faults struck between a round's scheduled close and its publication."""
     started_us = {}
     published_us = {}
-    for at_us, round_ in sorted(logged(out, r"chose the circuits .*shard=d0-r(\d+)")):
-        started_us.setdefault(round_, at_us)
-    for at_us, round_ in sorted(logged(out, r"published window=d0-r(\d+)")):
+    with open(out / "history.jsonl") as history:
+        for event in [json.loads(line) for line in history if '"close_us"' in line]:
+            started_us[str(event["round"])] = event["close_us"]
+    for at_us, (round_,) in sorted(logged(out, r"published window=d0-r(\d+)")):
         published_us.setdefault(round_, at_us)
     spans = [(start_us, published_us.get(round_, start_us)) for round_, start_us in started_us.items()]
     return sum(any(start_us < at_us < end_us for start_us, end_us in spans) for at_us in struck_us)
@@ -204,11 +232,15 @@ def try_schedule(schedule, folder, arguments):
     struck = len(struck_us) + len(list(logged(out, "cheated: stalled the view")))
     if struck != len(faults):
         return "BROKEN", f"only {struck} of {len(faults)} faults struck"
+    revived = [f"--revived={span}" for span in revivals(said)]
+    # systemd starts a node again after any other exit.
+    if other_end := re.search(r"\S+ ended \((?!exit status: 3\)).*", said):
+        return "BROKEN", other_end[0]
     audit_code, audit_said = call([arguments.bin / "bulkhead", "audit", out], log)
     history = [sys.executable, CHECKS / "history.py", out, "--workload", workload, *window]
-    code, said = call(history + conditions(schedule, struck_us, out), log)
+    code, said = call(history + revived + conditions(schedule, struck_us, out), log)
     if FAR in schedule.options:
-        said += f", {count_midway(struck_us, out)} faults in mid-computation"
+        said += f", {count_midway(struck_us, out)} faults between a close and its results"
     if audit_code:
         return "BROKEN", f"the audit failed: {audit_said[-400:]}\n{said}"
     return {0: "ok", 3: "SLOW"}.get(code, "BROKEN"), said

@@ -5,8 +5,8 @@ It was written from the documents and not from the code. It believes nothing tha
 saved is worked out again from the receipts, and the right results come from acceptance/oracle.py or budget.py.
 Signatures are left to `bulkhead audit`.
 
-Exits with 1 if a promise is broken, and with 3 if only `timely` or `prompt_after_a_power_cut` is, which a slow
-machine can break by itself.
+Exits with 1 if a promise is broken, and with 3 if only some of `SPEED_RULES` are, which a slow machine can break
+by itself.
 """
 import argparse
 import csv
@@ -36,8 +36,11 @@ LEAST_TIME_MAX_S = 15
 # `timely` must not excuse them all. In a very small round, a few are always excused.
 LATE_SHARE_MAX = 0.1
 LATE_ALWAYS_EXCUSED = 5
+# How much more than a least time ahead a close may be moved.
+MOVE_SLACK_US = 10 * SECOND_US
+QUOTA_REASONS = {"OverBidQuota", "OverSheetQuota", "BeyondSlots", "AdmittedFrom"}
 PROMPT_US = 3 * SECOND_US
-SPEED_RULES = {"timely", "prompt_after_a_power_cut"}
+SPEED_RULES = {"timely", "prompt_after_a_power_cut", "the_stock_outlives_restarts"}
 
 
 @dataclass
@@ -56,6 +59,10 @@ class Conditions:
     silent: bool = False
     # The rounds whose rush an outage surely broke.
     must_move: frozenset = frozenset()
+    # When a replaced folder ran in its successor's place, as (node, from, until). A node is like operator-2/control.
+    revived_us: tuple = ()
+    # The rounds by which five operators must be drawing on an earlier round's prepared products.
+    must_inherit: frozenset = frozenset()
 
 
 @dataclass
@@ -206,6 +213,16 @@ class Run:
             if round_ in self.close_us and event["at_us"] <= self.first_news_us.get(round_, event["at_us"]):
                 moved[round_] = max(event["moved_to_us"] - self.close_us[round_], moved.get(round_, 0))
         return moved
+
+    @cached_property
+    def told_close_us(self):
+        """By round and shard, the latest close that any client was told of before the round's results."""
+        told = {}
+        for event in self.events["moved"]:
+            key = event["round"], event["shard"]
+            if event["round"] in self.close_us and event["at_us"] <= self.first_news_us.get(key[0], event["at_us"]):
+                told[key] = max(event["moved_to_us"], told.get(key, 0))
+        return told
 
     def last_close_us(self, round_):
         return self.close_us[round_] + self.moved_us.get(round_, 0)
@@ -464,6 +481,87 @@ def an_outage_moves_the_close(run):
 
 
 @rule
+def each_shard_has_its_close(run):
+    """An outage of all workers moves the close of every shard, and none too far."""
+    conditions = run.conditions
+    if not conditions.window_s:
+        return
+    for round_, shard in sorted({(sent["round"], sent["shard"]) for sent in run.events["sent"]}):
+        if round_ not in conditions.must_move:
+            continue
+        if (round_, shard) not in run.told_close_us:
+            yield f"no bidder was told of a new close for shard {shard} of round {round_}"
+        elif conditions.outage_us and run.told_close_us[round_, shard] < conditions.outage_us[1] + run.least_time_us:
+            yield f"shard {shard} of round {round_} closed less than its least time after the outage"
+    for event in run.events["moved"]:
+        round_, shard = event["round"], event["shard"]
+        # A close also moves to keep its distance from the one before.
+        start_us = max(event["at_us"] + MOVE_SLACK_US, run.told_close_us.get((round_ - 1, shard), 0))
+        if round_ in run.close_us and event["moved_to_us"] > start_us + run.least_time_us:
+            yield f"the close of shard {shard} of round {round_} moved too far, to {event['moved_to_us']}"
+
+
+@rule
+def a_told_close_is_true(run):
+    """Three operators call a sheet late only once the close that bidders were told for its shard has passed."""
+    for name, sheet in run.sheets.items():
+        if not sheet.sent or not sheet.refused or not run.conditions.window_s:
+            continue
+        round_, shard = sheet.sent["round"], sheet.sent["shard"]
+        early_us = run.told_close_us.get((round_, shard), run.close_us[round_]) - sheet.refused["at_us"]
+        if early_us > 0:
+            yield f"sheet {name} was refused {early_us} us before the close of shard {shard} of round {round_}"
+
+
+@rule
+def replaced_stays_replaced(run):
+    """A replaced node that is started again stops by itself, and its operator gives no receipt meanwhile. After
+    that its successor gives receipts again."""
+    revived_us = run.conditions.revived_us
+    stopped = Counter(run.report["crashed"])
+    for node, times in Counter(node for node, _, _ in revived_us).items():
+        if stopped[node] < times:
+            yield f"{node} was replaced, and stopped at only {stopped[node]} of its {times} starts"
+    for node, start_us, end_us in revived_us:
+        operator = oracle.number(node.split("/")[0])
+        is_back = False
+        for name, sheet in run.sheets.items():
+            for receipt in sheet.receipts if sheet.sent else ():
+                if receipt["operator"] != operator or sheet.sent["at_us"] < start_us:
+                    continue
+                if receipt["at_us"] < end_us:
+                    yield f"{node} was replaced, and its operator gave a receipt for sheet {name}"
+                else:
+                    is_back = True
+        if not is_back:
+            yield f"the successor of {node} gave no receipt after {end_us}"
+
+
+@rule
+def the_stock_outlives_restarts(run):
+    """Five operators take a round's products from the stock of one earlier round, although nodes have restarted.
+    Clients cannot see this, so it is read from the workers' logs."""
+    founders = defaultdict(dict)
+    for log in sorted(run.folder.glob("disks/*/worker-*.log")):
+        for shard, founder in re.findall(r'"stock-continued" shard=(\S+) founder=(\S+)', log.read_text()):
+            founders[shard][log.parent.name] = founder
+    for shard in run.shards:
+        if run.round_of(shard) not in run.conditions.must_inherit:
+            continue
+        votes = Counter(founders[shard.name].values())
+        if max(votes.values(), default=0) < QUORUM:
+            yield f"no five operators went on with one stock in {shard.name}: {dict(votes)}"
+
+
+@rule
+def no_quota_is_shared(run):
+    """`run` gives each party all the quota that it needs. So no honest operator speaks of one, whatever others send."""
+    for refusal in run.events["refusal"]:
+        if refusal["reason"] in QUOTA_REASONS and refusal["operator"] not in run.conditions.cheaters:
+            yield f"operator {refusal['operator']} refused {refusal['sheets'][0]} as {refusal['reason']}"
+
+
+@rule
 def prompt_after_a_power_cut(run):
     """After a silent power cut, each bidder has its results within 3 s of the cluster. The cluster has them once
     five operators have logged them, or any bidder has them."""
@@ -503,8 +601,9 @@ def state_follows_its_key(run):
 
 @rule
 def nothing_crashes(run):
-    """No node ends or panics by itself."""
-    yield from (f"crashed: {node}" for node in run.report["crashed"])
+    """No node ends or panics by itself, unless it has been replaced."""
+    excused = Counter(node for node, _, _ in run.conditions.revived_us)
+    yield from (f"crashed: {node}" for node in Counter(run.report["crashed"]) - excused)
     for log in sorted(run.folder.glob("disks/*/*.log")):
         if b"panicked" in log.read_bytes():
             yield f"{log} shows a panic"
@@ -582,6 +681,10 @@ def main():
     def interval(text):
         return tuple(map(int, text.split("..")))
 
+    def revival(text):
+        node, span = text.split("@")
+        return node, *interval(span)
+
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("folder", type=Path, help="the run's --out")
     parser.add_argument("--workload", type=Path, help="what the run was given to play")
@@ -593,6 +696,9 @@ def main():
     parser.add_argument("--partitioned", action="store_true", help="in the outage, bidders still reached everyone")
     parser.add_argument("--silent", action="store_true", help="the outage was a power cut that closed no connection")
     parser.add_argument("--must-move", type=numbers, default=frozenset(), help="rounds whose rush an outage broke")
+    parser.add_argument("--revived", type=revival, action="append", default=[], dest="revived_us", metavar="NODE@A..B",
+                        help="a replaced node, such as operator-2/control, ran in its successor's place")
+    parser.add_argument("--must-inherit", type=numbers, default=frozenset(), help="rounds that go on with a stock")
     arguments = vars(parser.parse_args())
 
     gc.disable()  # Millions of small objects and no cycles: collecting only takes time.

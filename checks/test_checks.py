@@ -136,7 +136,7 @@ def late_in_the_last_second(share):
 
 def close_moved(doctor):
     round_ = doctor.last("sent")["round"]
-    doctor.add("moved", at_us=0, round=round_, moved_to_us=doctor.last("closes", round=round_)["close_us"] + 5_000)
+    doctor.add("moved", at_us=0, round=round_, shard=0, moved_to_us=doctor.last("closes", round=round_)["close_us"] + 5_000)
 
 
 def late_despite_a_move(doctor):
@@ -148,7 +148,8 @@ def late_despite_a_move(doctor):
 def move(doctor, round_, by_us):
     """Bidders were told in good time that a close by the clock had moved."""
     doctor.assume(window_s=10, workload=None, many_faulty=True)
-    doctor.add("moved", at_us=0, round=round_, moved_to_us=doctor.last("closes", round=round_)["close_us"] + by_us)
+    close_us = doctor.last("closes", round=round_)["close_us"]
+    doctor.add("moved", at_us=close_us - 1, round=round_, shard=0, moved_to_us=close_us + by_us)
 
 
 def moved_too_little(doctor):
@@ -159,6 +160,46 @@ def moved_too_little(doctor):
 def next_round_cut_short(doctor):
     move(doctor, 0, 1)
     doctor.last("excerpt", round=1).update(at_us=doctor.last("closes", round=0)["close_us"] + 5_000_000)
+
+
+def one_shard_not_moved(doctor):
+    move(doctor, 0, 1)
+    doctor.assume(must_move=frozenset([0]))
+    doctor.last("sent", round=0)["shard"] = 1
+
+
+def one_shard_moved_too_little(doctor):
+    one_shard_not_moved(doctor)
+    moved_too_little(doctor)
+    doctor.events.append(doctor.last("moved") | {"shard": 1, "moved_to_us": doctor.last("moved")["moved_to_us"] + 1})
+
+
+def refused_before_the_told_close(doctor):
+    doctor.make_late()
+    move(doctor, 1, 2**40)
+
+
+def revive(doctor, start_us, end_us, crashed=("operator-2/control",)):
+    doctor.assume(revived_us=[("operator-2/control", start_us, end_us)])
+    doctor.report(crashed=crashed)
+
+
+def receipt_of_the_replaced(doctor):
+    update(doctor.receipts(), operator=2)
+    revive(doctor, 0, 2**60)
+
+
+def stocks_continued(founders):
+    """Each operator's worker logs that round 1 goes on with the stock of its round in `founders`."""
+
+    def doctoring(doctor):
+        doctor.assume(must_inherit=frozenset([1]))
+        for operator, round_ in enumerate(founders):
+            folder = doctor.folder / f"disks/operator-{operator}"
+            folder.mkdir(parents=True)
+            (folder / "worker-0.log").write_text(f'path="stock-continued" shard=d0-r1-s0-0 founder=d0-r{round_}-s0')
+
+    return doctoring
 
 
 def one_bidder_left_waiting(doctor):
@@ -250,6 +291,16 @@ DOCTORINGS = [
     ("an_outage_moves_the_close", "least time after the outage", moved_too_little),
     ("an_outage_moves_the_close", "before the close that bidders were told", lambda d: move(d, 1, 2**40)),
     ("an_outage_moves_the_close", "least time after the round before", next_round_cut_short),
+    ("each_shard_has_its_close", "new close for shard 1", one_shard_not_moved),
+    ("each_shard_has_its_close", "shard 0 of round 0 closed less", one_shard_moved_too_little),
+    ("each_shard_has_its_close", "moved too far", lambda d: move(d, 1, 15_000_000)),
+    ("a_told_close_is_true", "before the close of shard 0", refused_before_the_told_close),
+    ("replaced_stays_replaced", "stopped at only 0 of its 1", lambda d: revive(d, 0, 1, crashed=[])),
+    ("replaced_stays_replaced", "gave a receipt", receipt_of_the_replaced),
+    ("replaced_stays_replaced", "gave no receipt after", lambda d: revive(d, 2**60, 2**61)),
+    ("nothing_crashes", "crashed", lambda d: revive(d, 0, 1, crashed=["operator-2/control"] * 2)),
+    ("the_stock_outlives_restarts", "no five operators", stocks_continued([0, 0, 0, 0, 7, 7, 7])),
+    ("no_quota_is_shared", "OverBidQuota", lambda d: d.add("refusal", operator=1, sheets=[d.sheet], reason="OverBidQuota")),
     ("prompt_after_a_power_cut", "after the cluster", one_bidder_left_waiting),
     ("prompt_after_a_power_cut", "had round 0", all_bidders_left_waiting),
     ("nothing_crashes", "crashed", lambda d: d.report(crashed=["operator-1"])),
@@ -314,6 +365,9 @@ class History(unittest.TestCase):
     def test_a_sheet_of_the_last_second_may_be_late(self):
         broken = self.breaches_after(late_by(0.999)).keys()
         self.assertFalse(broken & {"timely", "every_sheet_is_settled", "saved_is_never_lost"})
+
+    def test_five_operators_are_enough_to_go_on_with_a_stock(self):
+        self.assertEqual(self.breaches_after(stocks_continued([0, 0, 0, 0, 0])), {})
 
     def test_each_rule_is_doctored_and_documented(self):
         self.assertEqual({name for name, _, _ in DOCTORINGS + STATE_DOCTORINGS}, set(history.RULES))

@@ -31,6 +31,7 @@ use std::{
     sync::Arc,
     time::Duration,
 };
+use tokio::sync::watch;
 
 /// Marks a folder as one that a run made, and that the next may remove.
 const SCRATCH_MARK: &str = "made-by-a-run";
@@ -60,6 +61,7 @@ pub struct Scene {
     /// `None` for a cluster that was already running.
     pub local: Option<Arc<LocalCluster>>,
     first_close: Shared<oneshot::Receiver<Time>>,
+    rounds_heard: watch::Receiver<BTreeSet<u64>>,
 }
 
 impl Scene {
@@ -67,6 +69,11 @@ impl Scene {
     /// the operators are told.
     pub async fn first_close(&self) -> Time {
         self.first_close.clone().await.unwrap_or(Time::NEVER)
+    }
+
+    /// Waits until some bidder has verified results of this round.
+    pub async fn first_result_of(&self, round: u64) {
+        self.rounds_heard.clone().wait_for(|rounds| rounds.contains(&round)).await.ok();
     }
 }
 
@@ -102,6 +109,7 @@ struct Audience {
     history: History,
     progress: Progress,
     first_close: Mutex<Option<oneshot::Sender<Time>>>,
+    rounds_heard: watch::Sender<BTreeSet<u64>>,
     saved: Mutex<Vec<SheetId>>,
 }
 
@@ -115,6 +123,7 @@ impl Run {
             history: History::default(),
             progress: Progress::new(workload.rows.len() as u64, results, first),
             first_close: Mutex::new(Some(closes)),
+            rounds_heard: watch::Sender::default(),
             saved: Mutex::default(),
         });
         let writer = audience.history.write_to(&self.out.join("history.jsonl"), self.engine.clone())?;
@@ -122,7 +131,8 @@ impl Run {
         let runtime = Arc::new(Runtime::new(client_threads())?);
         let outcome = runtime.block_on(async {
             let interruption = local::interruption()?;
-            let scene = self.set_scene(runtime.host_without_disk(), &scratch, first_close.shared())?;
+            let scene =
+                self.set_scene(runtime.host_without_disk(), &scratch, first_close.shared(), &audience)?;
             let outcome = tokio::select! {
                 biased;
                 () = interruption => Err(anyhow::anyhow!("interrupted")),
@@ -168,6 +178,7 @@ impl Run {
         host: Host,
         scratch: &Path,
         first_close: Shared<oneshot::Receiver<Time>>,
+        audience: &Audience,
     ) -> Result<Scene> {
         let committee = self.workload.interface.committee;
         let (admin, local) = match &self.venue {
@@ -184,7 +195,7 @@ impl Run {
                 (Admin::of_all(&host, local.cluster(), &key)?, Some(Arc::new(local)))
             }
         };
-        Ok(Scene { host, admin, local, first_close })
+        Ok(Scene { host, admin, local, first_close, rounds_heard: audience.rounds_heard.subscribe() })
     }
 
     async fn perform(
@@ -279,6 +290,10 @@ impl Audience {
                 }
                 Happening::Client { event: Event::Settled { sheet, fate: Fate::Saved }, .. } => {
                     self.saved.lock().push(sheet.id);
+                }
+                Happening::Results { published, .. } => {
+                    let round = published.head.statement.window.round;
+                    self.rounds_heard.send_if_modified(|rounds| rounds.insert(round));
                 }
                 _ => {}
             }

@@ -2,7 +2,7 @@
 
 use super::{
     blackout::{Grid, Power},
-    fault::{Fault, Group, Kind, Target},
+    fault::{Fault, Group, Kind, Start, Target},
     impairment::{Conditions, Impairment, Reach},
     node::{ORDERS_CHANGED, ORDERS_VARIABLE, Orders},
     stall::Staller,
@@ -177,7 +177,14 @@ impl Saboteur {
             scene.host.sleep(TIME_TO_OBEY).await;
         }
         self.enforce(cluster, &victims)?;
+        if kind == Kind::Revive {
+            return self.revive(scene, &victims);
+        }
         for &node in &victims {
+            if kind == Kind::Wipe && self.faults.iter().any(|fault| fault.kind == Kind::Revive) {
+                fs::remove_dir_all(replaced_folder(cluster, node)).ok();
+                fs::rename(cluster.layout().folder(node), replaced_folder(cluster, node))?;
+            }
             if matches!(kind, Kind::Wipe | Kind::Rollback) {
                 cluster.wipe(node)?;
             }
@@ -195,6 +202,14 @@ impl Saboteur {
             }
         }
         Ok(())
+    }
+
+    /// Starts these nodes on their replaced folders, without their operator's word.
+    fn revive(&self, scene: &Scene, victims: &[Node]) -> Result<()> {
+        let cluster = local(scene)?;
+        swap_with_replaced_folders(cluster, victims)?;
+        tracing::info!(node = %victims[0], at = scene.host.wall_clock().unix_micros, "revived");
+        self.enforce(cluster, victims)
     }
 
     /// Tells the bidders, and every node but these, who has power now.
@@ -249,7 +264,8 @@ impl Saboteur {
                 | Kind::Pause
                 | Kind::Stall
                 | Kind::Wipe
-                | Kind::Rollback => {}
+                | Kind::Rollback
+                | Kind::Revive => {}
             }
         }
         let mut stalls = Vec::new();
@@ -290,8 +306,12 @@ impl Saboteur {
     }
 
     async fn play(&self, scene: &Scene, place: usize) -> Result<()> {
-        let (Fault { kind, target, start_s, span }, host) = (self.faults[place], &scene.host);
-        if let Some(start_s) = start_s {
+        let (Fault { kind, target, start, span }, host) = (self.faults[place], &scene.host);
+        if let Start::ResultOf(round) = start {
+            scene.first_result_of(round).await;
+            self.strike(scene, place).await?;
+        }
+        if let Start::Seconds(start_s) = start {
             let moment = Fault::moment(start_s, scene.first_close().await);
             // A backup from halfway has some of the round's bids, which is harder to tell from a current disk.
             let halfway = moment.since(host.wall_clock()) / 2;
@@ -314,6 +334,9 @@ impl Saboteur {
         let victims = self.struck.lock().insert(place, Vec::new()).unwrap_or_default();
         if kind == Kind::Blackout {
             self.announce_power(local(scene)?, &victims)?;
+        }
+        if kind == Kind::Revive {
+            swap_with_replaced_folders(local(scene)?, &victims)?;
         }
         self.enforce(local(scene)?, &victims)
     }
@@ -354,6 +377,25 @@ impl Director for Saboteur {
             .map(|all| all.map(drop))
             .boxed_local()
     }
+}
+
+fn replaced_folder(cluster: &LocalCluster, node: Node) -> PathBuf {
+    cluster.layout().folder(node).with_extension("replaced")
+}
+
+/// Kills these nodes, and has each one's folder change places with the one that a wipe set aside.
+fn swap_with_replaced_folders(cluster: &LocalCluster, nodes: &[Node]) -> Result<()> {
+    cluster.kill(nodes);
+    for &node in nodes {
+        let current = cluster.layout().folder(node);
+        let replaced = replaced_folder(cluster, node);
+        ensure!(replaced.exists(), "{node} cannot be revived, since it has not been wiped");
+        let spare = current.with_extension("spare");
+        fs::rename(&current, &spare)?;
+        fs::rename(&replaced, &current)?;
+        fs::rename(&spare, &replaced)?;
+    }
+    Ok(())
 }
 
 fn copy_folder(from: &Path, to: &Path) -> Result<()> {

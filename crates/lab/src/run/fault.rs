@@ -13,10 +13,19 @@ const TIME_TO_REPLACE_A_DISK: Duration = Duration::from_secs(5);
 pub struct Fault {
     pub kind: Kind,
     pub target: Target,
-    /// Seconds from the first round's close. `None` is the end of the ceremony.
-    pub start_s: Option<f64>,
+    pub start: Start,
     /// `None` lasts.
     pub span: Option<Duration>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub enum Start {
+    /// At its end.
+    Ceremony,
+    /// So many seconds after the first round's close.
+    Seconds(f64),
+    /// As soon as a bidder has results of this round, which the operators may not have stored yet.
+    ResultOf(u64),
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -32,6 +41,8 @@ pub enum Kind {
     Stall,
     Wipe,
     Rollback,
+    /// The folder that the last wipe replaced is started again, and its successor is away meanwhile.
+    Revive,
     Cheat(Cheat),
 }
 
@@ -82,7 +93,11 @@ impl FromStr for Group {
 impl Fault {
     /// There are no seals before the first close, so a stall up to then may as well be ready from the start.
     pub fn holds_from_the_ceremony(&self) -> bool {
-        self.start_s.is_none_or(|start_s| self.kind == Kind::Stall && start_s <= 0.0)
+        match self.start {
+            Start::Ceremony => true,
+            Start::Seconds(start_s) => self.kind == Kind::Stall && start_s <= 0.0,
+            Start::ResultOf(_) => false,
+        }
     }
 
     pub fn moment(start_s: f64, first_close: Time) -> Time {
@@ -103,6 +118,7 @@ impl Kind {
             ("stall", Self::Stall),
             ("wipe", Self::Wipe),
             ("rollback", Self::Rollback),
+            ("revive", Self::Revive),
         ];
         mishaps.into_iter().chain(Cheat::ALL.iter().map(|&cheat| (cheat.name(), Self::Cheat(cheat))))
     }
@@ -137,6 +153,19 @@ impl FromStr for Target {
     }
 }
 
+impl FromStr for Start {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        if let Some(round) = text.strip_prefix("result") {
+            return Ok(Self::ResultOf(round.parse()?));
+        }
+        let seconds: f64 = text.parse()?;
+        ensure!(seconds.is_finite(), "it is not finite");
+        Ok(Self::Seconds(seconds))
+    }
+}
+
 impl FromStr for Fault {
     type Err = Error;
 
@@ -145,8 +174,9 @@ impl FromStr for Fault {
         let kind: Kind = name.parse()?;
         let (target, times) = split(rest, '@');
         let (start, span) = times.map(|times| split(times.trim_start_matches('+'), '+')).unzip();
-        let start_s = start.map(str::parse::<f64>).transpose().context("SECONDS must be a number")?;
-        ensure!(start_s.is_none_or(f64::is_finite), "SECONDS must be a number");
+        let start = start
+            .map_or(Ok(Start::Ceremony), str::parse)
+            .context("SECONDS must be a number, or like `result1`")?;
         let span = span.flatten().map(|span| anyhow::Ok(Duration::try_from_secs_f64(span.parse()?)?));
         let span = span.transpose().context("DURATION must be a number of seconds")?;
         let target = target.parse().context(
@@ -158,7 +188,7 @@ impl FromStr for Fault {
         Ok(Self {
             kind,
             target,
-            start_s,
+            start,
             span: span.or(matches!(kind, Kind::Wipe | Kind::Rollback).then_some(TIME_TO_REPLACE_A_DISK)),
         })
     }
@@ -174,9 +204,10 @@ mod tests {
 
     #[test]
     fn every_part_of_a_fault_is_read() {
-        let Fault { kind, target, start_s, span } = "two-faced:3.1@-0.5+2".parse().unwrap();
+        let Fault { kind, target, start, span } = "two-faced:3.1@-0.5+2".parse().unwrap();
         assert_eq!((kind, target), (Kind::Cheat(Cheat::TwoFaced), Target::Worker(OperatorId(3), 1)));
-        assert_eq!((start_s, span), (Some(-0.5), Some(Duration::from_secs(2))));
+        assert_eq!((start, span), (Start::Seconds(-0.5), Some(Duration::from_secs(2))));
+        assert_eq!("kill:all@result1+2".parse::<Fault>().unwrap().start, Start::ResultOf(1));
     }
 
     #[test]
@@ -193,6 +224,7 @@ mod tests {
             "kill:x",
             "kill:1@",
             "kill:1@nan",
+            "kill:1@result",
             "kill:1@0+-1",
             "kill:1.2.3",
             "partition:1,9",

@@ -18,7 +18,7 @@ use bulkhead::commands::run as product;
 use bulkhead_sharing::Cpu;
 use clap::error::ErrorKind;
 use director::Saboteur;
-use fault::{Fault, Kind};
+use fault::{Fault, Kind, Start};
 use impairment::Conditions;
 use std::time::Duration;
 
@@ -45,14 +45,16 @@ fn fault_help() -> String {
     format!(
         "KIND is one of {}. OPERATOR is a number from 0, or `leader`, `all`, a list like `0,1,2`, or `3.1` for one worker. SECONDS count from \
          the first round's close, and may be negative with --window; without them the fault strikes at the end \
-         of the ceremony. Without a DURATION it lasts, but for wipe and rollback, which come back after 5 s",
+         of the ceremony. `result1` in their place is as soon as a bidder has results of round 1. \
+         Without a DURATION it lasts, but for wipe and rollback, which come back after 5 s",
         Kind::names()
     )
 }
 
 pub fn run(Arguments { mut product, faults, rtt_ms, mbit, kernels }: Arguments) -> Result<()> {
     let options = &mut product.options;
-    if options.window.is_none() && faults.iter().any(|fault| fault.start_s.is_some_and(|start| start < 0.0)) {
+    let is_before_the_close = |fault: &Fault| matches!(fault.start, Start::Seconds(start_s) if start_s < 0.0);
+    if options.window.is_none() && faults.iter().any(is_before_the_close) {
         clap::Error::raw(ErrorKind::MissingRequiredArgument, "a fault before the close needs --window\n")
             .exit();
     }
