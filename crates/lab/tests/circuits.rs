@@ -278,8 +278,8 @@ fn a_window_that_some_have_finished_is_computed_again_to_the_same_head() {
 }
 
 /// As a slow link might, it delivers each peer's old vectors just ahead of the first under the new serial.
-#[derive(Default)]
 struct LateVectors {
+    new_serial: CircuitsSerial,
     old: Vec<(Peer, Message)>,
 }
 
@@ -289,7 +289,7 @@ impl Meddler for LateVectors {
         if address.shard.window != SECOND_WINDOW || !matches!(joint, Joint::Vector { .. }) {
             return vec![message];
         }
-        if address.serial == CircuitsSerial(0) {
+        if address.serial != self.new_serial {
             self.old.push((line.peer.clone(), message));
             return Vec::new();
         }
@@ -305,14 +305,35 @@ impl Meddler for LateVectors {
     }
 }
 
+fn delay_vectors_until(scenario: &mut Scenario, new_serial: CircuitsSerial) {
+    scenario.meddlers.push(Box::new(move || Box::new(LateVectors { new_serial, old: Vec::new() })));
+}
+
 #[test]
 fn an_honest_vector_of_the_old_circuits_takes_no_slot_and_is_no_evidence() {
     let mut scenario = scenario(BUDGET);
     let seen = watch(&mut scenario, &[]);
-    scenario.meddlers.push(Box::new(|| Box::new(LateVectors::default())));
+    delay_vectors_until(&mut scenario, CircuitsSerial(1));
     let staged = run(3, scenario, async |cluster| {
         until(cluster, || seen.lock().senders.len() == 7).await;
         move_to(cluster, CIRCUITS_HASH, APART).await;
+    });
+    assert!(staged.took("cheated: delivered an old vector late") >= 5);
+}
+
+/// The first move also costs the window its inherited stock, so a frame's founder is enough to tell that it is old.
+/// After a second move the founder is the same as before, and only the serial differs.
+#[test]
+fn nor_does_an_old_vector_whose_stock_has_the_same_founder() {
+    let mut scenario = scenario(BUDGET);
+    let seen = watch(&mut scenario, &[]);
+    delay_vectors_until(&mut scenario, CircuitsSerial(2));
+    let staged = run(3, scenario, async |cluster| {
+        until(cluster, || seen.lock().senders.len() == 7).await;
+        move_to(cluster, CIRCUITS_HASH, APART).await;
+        until(cluster, || seen.lock().senders.len() == 2 * 7).await;
+        let first = cluster.scenario.exchanges[0].program.first_circuits;
+        move_to(cluster, first.hash, first.network).await;
     });
     assert!(staged.took("cheated: delivered an old vector late") >= 5);
 }
