@@ -22,7 +22,8 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
 PATCHES = {path.stem: path for path in sorted((ROOT / "checks/bugs").glob("*.patch"))}
-PATCH = ["patch", "--force", "--no-backup-if-mismatch", "-p1", "-i"]
+# With fuzz, a patch whose context has changed "applies" at its old line number, wherever that now is.
+PATCH = ["patch", "--force", "--fuzz=0", "--no-backup-if-mismatch", "-p1", "-i"]
 CORES_FOR_A_COPY = 8
 
 
