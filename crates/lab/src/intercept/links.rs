@@ -185,4 +185,8 @@ impl Writer for Outward {
         let frames = frames.into_iter().flat_map(|frame| self.way.pass(frame)).collect();
         Box::pin(async { self.writer.lock().await.write(frames).await })
     }
+
+    fn finish(&mut self) -> Attempt<'_, ()> {
+        Box::pin(async { self.writer.lock().await.finish().await })
+    }
 }

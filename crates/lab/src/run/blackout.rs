@@ -189,6 +189,10 @@ struct Outward {
 }
 
 impl Writer for Outward {
+    fn finish(&mut self) -> Attempt<'_, ()> {
+        self.writer.finish()
+    }
+
     fn write(&mut self, frames: Vec<Bytes>) -> Attempt<'_, ()> {
         Box::pin(async move {
             if !self.socket.is_dead() {

@@ -1,12 +1,12 @@
 //! UDP sockets, and the handshakes by which a link gets its QUIC connection.
 
-use super::{Accepted, Profile};
+use super::{Accepted, Profile, backlog::BoundedRuntime};
 use crate::{LinkKind, real::tls};
 use bulkhead_primitives::PublicKey;
 use parking_lot::Mutex;
 use quinn::{
     ClientConfig, Connection, ConnectionError, ConnectionId, Endpoint, EndpointConfig, Incoming,
-    ServerConfig, TokioRuntime,
+    ServerConfig,
     crypto::rustls::{HandshakeData, QuicClientConfig, QuicServerConfig},
 };
 use rustls::pki_types::CertificateDer;
@@ -40,7 +40,7 @@ fn bind(address: SocketAddr, server: Option<ServerConfig>) -> io::Result<Endpoin
     SockRef::from(&socket).set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
     SockRef::from(&socket).set_send_buffer_size(SOCKET_BUFFER_BYTES)?;
     let _inside = receiving_thread()?.enter();
-    Endpoint::new(EndpointConfig::default(), server, socket, Arc::new(TokioRuntime))
+    Endpoint::new(EndpointConfig::default(), server, socket, Arc::new(BoundedRuntime::default()))
 }
 
 /// A thread that only takes packets out of the sockets, and hands them to their connections' tasks. Linux's usual

@@ -11,6 +11,7 @@
 //! derive that from the TLS session on TCP, and the listener honours it only once it has recognised the caller's key.
 //! QUIC's own handshake must then prove the same key and kind of link.
 
+mod backlog;
 mod congestion;
 mod endpoints;
 mod parity;
