@@ -3,7 +3,9 @@
 An independent attack on the new transport, on [quotas](165-a-quota-of-ones-own.md) and [memory](166-memory-is-a-ceiling.md), and on [`explain`](170-each-release-as-data.md).
 All figures are from unoptimised builds, over loopback, on a machine with far more work than cores.
 
-## Not mended: a flood of packets fills memory
+## A flood of packets fills memory
+This was [mended afterwards](195-links-that-bear-loss.md#wrong-guesses), in a way that is not among the options below.
+
 quinn hands each packet to its connection through a queue without a bound. Our receiving thread fills that faster than a light thread decrypts. A peer needs only
 a connection of its own, so any admitted bidder will do, and so will whoever can copy one of its packets. A relay that repeated one packet of 37 bytes 3 million times a second
 took the process from 7 MiB to 1,501 in 5.8 s, where we stopped it. On TCP the kernel's window would have slowed the sender. Packets that are dear to
