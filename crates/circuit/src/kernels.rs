@@ -164,7 +164,7 @@ fn compress_planes<const WIDE: bool, const PLANES: usize>(to: &mut [u64], from: 
 }
 
 kernel! {
-    /// Undoes [`compress`], with zeros outside the mask.
+    /// Undoes [`compress()`], with zeros outside the mask.
     fn expand(to: &mut [u64], from: &[u64], mask: &[u64]) {
         if to.len() == mask.len() {
             expand_planes::<WIDE, 1>(to, from, mask)
@@ -207,7 +207,7 @@ kernel! {
     }
 }
 
-/// Undoes [`accumulate`].
+/// Undoes [`accumulate()`].
 pub fn differences(bits: &[u64]) -> Vec<u64> {
     let earlier = std::iter::once(&0).chain(bits);
     bits.iter().zip(earlier).map(|(word, earlier)| word ^ (word << 1 | earlier >> 63)).collect()

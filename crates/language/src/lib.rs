@@ -1,6 +1,6 @@
 //! The language in which clearing rules are written, and what a rule means.
 //!
-//! [`lower`] takes source text to the core form, [`ir::Program`], and the [`interpreter`] runs that.
+//! [`lower()`] takes source text to the core form, [`ir::Program`], and the [`interpreter`] runs that.
 //! `docs/language.md` is the reference.
 //!
 //! Nothing here knows how a program is split or kept secret. Labels are parsed and passed on, unchecked.

@@ -1,4 +1,4 @@
-//! GF(8) = GF(2)[α] / (α³ + α + 1). Operator i is the point αⁱ, and a secret sits at 0.
+//! GF(8) = GF(2)\[α\] / (α³ + α + 1). Operator i is the point αⁱ, and a secret sits at 0.
 
 use bulkhead_primitives::OperatorId;
 use std::ops::{Add, Mul};

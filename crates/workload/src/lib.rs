@@ -1,7 +1,7 @@
 //! Workloads: the auctions of some rounds and every bid that is sent to them.
 //!
 //! A workload is read from a folder ([`Workload::read`]), drawn like Tidewater's traffic ([`Tidewater`]), or
-//! drawn for any program from its types ([`Arbitrary`]). [`evaluate`] gives the results that it must have.
+//! drawn for any program from its types ([`Arbitrary`]). [`evaluate()`] gives the results that it must have.
 //! [`table`] reads the CSV files that one bidder or administrator hands in.
 
 mod arbitrary;
