@@ -28,7 +28,7 @@ PATIENCE_S = 120
 COMEBACK_S = 5
 SMALL = "--auctions 40 --bids 30 --carriers 8 --shippers 12 --sheets 40"
 FAULT = re.compile(r"([a-z-]+):([\w,]+)(?:\.\d+)?(?:@(?:(-?[\d.]+)|result\d+)(?:\+([\d.]+))?)?")
-CHEATS = {"lie", "omit", "two-faced", "silent", "false-outage"}
+CHEATS = {"lie", "omit", "two-faced", "silent", "false-outage", "overload"}
 FAR = "--rtt-ms 60 --mbit 1000"
 
 
@@ -132,6 +132,18 @@ SCHEDULES = [
     Schedule("far-state", "budget", 4, "lie:4 wipe:6@0.8+1 kill:6@16.5+1 wipe:6@31+1", f"{FAR} --workers 2"),
     Schedule("far-stock", "lane", 6, "lie:6 kill:1@result0+1 kill:2@15.8+1 wipe:3@result2+1 kill:all@result3+1 rollback:4@60.8+1",
              FAR, many_faulty=True, must_inherit="1,2,3,5"),
+    # Seven rounds see every kind of flood. With two flooding, each of the other five is needed.
+    Schedule("far-overload", "lane", 7, "overload:2 overload:5", FAR),
+    Schedule("far-two-faced-and-replaced", "lane", 3, "two-faced:4 wipe:2@-13+1 revive:2@-1+4 wipe:2.0@15.4+1 revive:2.0@29+4", FAR),
+    Schedule("far-false-outages-and-pause", "lane", 2, "false-outage:1 false-outage:4 pause:0.1@-4+6", f"{FAR} --workers 2",
+             many_faulty=True),
+    # Between machines links are on QUIC, where a process that dies leaves its peers' packets unanswered.
+    Schedule("quic-kills", "lane", 3, "lie:3 kill:1@-0.5+2 kill:1@15.4+1 wipe:1@30.2+1", "--quic"),
+    Schedule("quic-pauses", "capacity", 2, "pause:0@-0.6+12 isolate:5@0.2+3", "--quic --workers 2"),
+    Schedule("quic-all-killed", "budget", 3, "kill:all@-0.4+3", "--quic", many_faulty=True, outage=True),
+    Schedule("quic-far-rush", "lane", 2, "lie:5 kill:leader@0+3", f"{FAR} --quic", window_s=60),
+    Schedule("quic-far-stock", "lane", 4, "two-faced:6 kill:2@0.6+1 wipe:3@result1+1 kill:all@result2+1", f"{FAR} --quic",
+             many_faulty=True),
 ]
 
 

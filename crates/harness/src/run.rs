@@ -27,6 +27,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     convert::Infallible,
     fs,
+    net::Ipv4Addr,
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
@@ -49,7 +50,7 @@ pub struct Run {
 }
 
 pub enum Venue {
-    Local { workers: u16, policy: Policy, launcher: Launcher },
+    Local { address: Ipv4Addr, workers: u16, policy: Policy, launcher: Launcher },
     Running { cluster: Cluster, admins: BTreeMap<OperatorId, SecretKey> },
 }
 
@@ -187,11 +188,12 @@ impl Run {
                 ensure!(wanted == size, "the program is for {wanted} operators, and the cluster has {size}");
                 (Admin::new(&host, cluster, admins.clone())?, None)
             }
-            Venue::Local { workers, policy, launcher } => {
+            Venue::Local { address, workers, policy, launcher } => {
                 let (key, size) =
                     (SecretKey::generate(&mut host.rng()), Size { committee, workers: *workers });
                 let layout = Layout(std::path::absolute(scratch)?);
-                let local = LocalCluster::found(layout, size, *policy, key.public(), launcher.clone())?;
+                let local =
+                    LocalCluster::found_at(*address, layout, size, *policy, key.public(), launcher.clone())?;
                 (Admin::of_all(&host, local.cluster(), &key)?, Some(Arc::new(local)))
             }
         };

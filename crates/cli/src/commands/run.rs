@@ -8,12 +8,13 @@ use crate::{
 };
 use anyhow::Result;
 use bulkhead_harness::{
-    local::{self, Launcher},
+    local::{self, Launcher, QUIC_ADDRESS},
     run::{Director, Finished, Run, Venue},
 };
 use bulkhead_protocol::{genesis::Cluster, operator::Policy};
 use bulkhead_workload::Workload;
 use std::{
+    net::Ipv4Addr,
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -48,6 +49,9 @@ pub struct Options {
     #[arg(long, value_name = "N", default_value_t = 1, conflicts_with = "cluster")]
     #[arg(value_parser = clap::value_parser!(u16).range(1..=1024))]
     pub workers: u16,
+    /// Whether the local cluster's links use QUIC. Only the lab asks for that.
+    #[arg(skip)]
+    pub quic: bool,
     /// Sign and send every bid as a sheet of its own
     #[arg(long)]
     pub singly: bool,
@@ -97,7 +101,8 @@ impl Options {
         let (venue, workers) = match &self.cluster {
             None => {
                 let policy = Policy { cold: self.cold, memory_mib: UNLIMITED_MIB, ..Policy::default() };
-                (Venue::Local { workers: self.workers, policy, launcher }, self.workers.into())
+                let address = if self.quic { QUIC_ADDRESS } else { Ipv4Addr::LOCALHOST };
+                (Venue::Local { address, workers: self.workers, policy, launcher }, self.workers.into())
             }
             Some(file) => {
                 // A name is deployed only once, and the cluster may have seen this program before.

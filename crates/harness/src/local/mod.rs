@@ -20,6 +20,7 @@ use std::{
     collections::BTreeMap,
     ffi::OsString,
     fmt, fs,
+    net::Ipv4Addr,
     path::Path,
     process::{Command, Stdio},
     sync::Arc,
@@ -69,6 +70,9 @@ pub struct Size {
     pub workers: u16,
 }
 
+/// Links to any other loopback address than 127.0.0.1 move to QUIC, as links between machines do.
+pub const QUIC_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 2);
+
 /// Its methods block for some milliseconds. Dropping it kills every node.
 pub struct LocalCluster {
     layout: Layout,
@@ -97,10 +101,22 @@ impl LocalCluster {
         admin: &PublicKey,
         launcher: Launcher,
     ) -> Result<Self> {
+        Self::found_at(Ipv4Addr::LOCALHOST, layout, size, policy, admin, launcher)
+    }
+
+    /// The same, with the nodes listening on this loopback address.
+    pub fn found_at(
+        address: Ipv4Addr,
+        layout: Layout,
+        size: Size,
+        policy: Policy,
+        admin: &PublicKey,
+        launcher: Launcher,
+    ) -> Result<Self> {
         let each = usize::from(size.workers) + 1;
         let ports = ports::claim(size.committee.size() * each)?;
         let site = |(operator, ports): (OperatorId, &[ports::Port])| {
-            let mut workers: Vec<_> = ports.iter().map(|port| format!("127.0.0.1:{}", port.number)).collect();
+            let mut workers: Vec<_> = ports.iter().map(|port| format!("{address}:{}", port.number)).collect();
             let key = make_key(&launcher, &layout.key_file(operator))?;
             Ok(Site { key, admin: admin.clone(), control: workers.remove(0), workers })
         };

@@ -36,6 +36,9 @@ pub struct Arguments {
     /// A cap on what each operator sends, in megabits a second, shared out evenly among its workers
     #[arg(long, value_name = "N", conflicts_with = "cluster", value_parser = clap::value_parser!(u32).range(1..))]
     mbit: Option<u32>,
+    /// Have links use QUIC, as those between machines do
+    #[arg(long, conflicts_with = "cluster")]
+    quic: bool,
     /// Have the operators compute with these kernels: portable, avx2 or avx512 [default: the best at hand]
     #[arg(long, value_name = "NAME", conflicts_with = "cluster", value_parser = node::kernels)]
     kernels: Option<Cpu>,
@@ -51,7 +54,7 @@ fn fault_help() -> String {
     )
 }
 
-pub fn run(Arguments { mut product, faults, rtt_ms, mbit, kernels }: Arguments) -> Result<()> {
+pub fn run(Arguments { mut product, faults, rtt_ms, mbit, quic, kernels }: Arguments) -> Result<()> {
     let options = &mut product.options;
     let is_before_the_close = |fault: &Fault| matches!(fault.start, Start::Seconds(start_s) if start_s < 0.0);
     if options.window.is_none() && faults.iter().any(is_before_the_close) {
@@ -60,6 +63,7 @@ pub fn run(Arguments { mut product, faults, rtt_ms, mbit, kernels }: Arguments) 
     }
     options.compilation.selection.for_rtt_ms = options.compilation.selection.for_rtt_ms.or(rtt_ms);
     options.compilation.selection.for_mbit = options.compilation.selection.for_mbit.or(mbit);
+    options.quic = quic;
     let conditions = Conditions {
         delay: Duration::from_millis(rtt_ms.unwrap_or(0).into()) / 2,
         bytes_a_second: mbit.map(|mbit| f64::from(mbit) * 125_000.0 / f64::from(options.workers)),
