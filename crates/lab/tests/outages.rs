@@ -15,7 +15,8 @@ use bulkhead_lab::{
 use bulkhead_primitives::{OperatorId, Time, codec};
 use bulkhead_protocol::{
     bidder::Request,
-    close::MoveClose,
+    close::{MoveClose, OutageReport},
+    feed::Report,
     ledger::{Entry, Ledger},
 };
 use bulkhead_simulator::Machine;
@@ -457,4 +458,48 @@ fn a_later_stage_whose_bidders_had_to_wait_for_results_still_takes_their_bids() 
         controls.iter().for_each(Machine::resume);
     };
     assert_every_bid_got_in(&stage(0, two_stages(), script).unwrap());
+}
+
+/// Operators 5 and 6 report an outage and propose a close that is a day away, whatever the others propose.
+struct ProposeTomorrow;
+
+impl Meddler for ProposeTomorrow {
+    fn outgoing(&mut self, insider: &mut Insider, line: &Line, mut message: Message) -> Vec<Message> {
+        if insider.me.0 < 5 {
+            return vec![message];
+        }
+        // The node behind the cheater is honest, and would submit a move with its own true report.
+        if matches!(message, Message::Report(Report::Submit(Entry::MoveClose(_)))) {
+            return Vec::new();
+        }
+        if let Message::Note(Note::Intake(window, Intake::Heartbeat(heartbeat))) = &mut message
+            && let Some(index) = insider.shard_served_on(line)
+            && let Some(ledger) = &insider.ledger
+            && let Some(deployment) = ledger.deployment(window.deployment)
+        {
+            let shard = window.shard(index);
+            let moves = deployment.moves().count(shard);
+            let proposed = heartbeat.close + Duration::from_secs(24 * 60 * 60);
+            let report = OutageReport { shard, close: heartbeat.close, moves, proposed };
+            heartbeat.testimony = Testimony::Outage(Box::new(insider.sign(report).unwrap()));
+            insider.confess("proposed a close a day away");
+        }
+        vec![message]
+    }
+}
+
+/// [`Cheat::FalseOutage`] sides with the first honest proposal that it hears, which helps a real move along.
+/// These two never do, so the three honest reports must be picked out from among theirs.
+#[test]
+fn proposals_of_a_far_close_neither_block_a_move_nor_get_into_it() {
+    let mut scenario = scenario(1);
+    scenario.cheats = [5, 6].map(|operator| (OperatorId(operator), Vec::new())).into();
+    scenario.meddlers.push(Box::new(|| Box::new(ProposeTomorrow)));
+    let script = async |cluster: &Cluster| pause(&Clock::of(cluster).await, 0..3, -12.0..5.0).await;
+    let staged = stage(0, scenario, script).unwrap();
+    assert!(staged.took("cheated: proposed a close a day away") >= 2);
+    assert_every_bid_got_in(&staged);
+    let moves = moves(&staged);
+    assert_ne!(moves, []);
+    assert!(moves.iter().flat_map(|moved| &moved.reports).all(|report| report.signer.0 < 5));
 }

@@ -23,6 +23,8 @@ impl Meddler for TwoFaced {
     /// Once it is named it gets no vectors in time to compute. So it votes on the results that its peers show it.
     fn incoming(&mut self, insider: &mut Insider, _: &Line, message: Message) -> Vec<Message> {
         if let Message::Note(Note::Vote(vote)) = &message
+            // A fellow cheater's false vote would leave us only one result to vote for.
+            && vote.statement.results != Digest::ZERO
             && self.voted_on.insert(vote.statement.shard)
         {
             for peer in insider.peers() {
