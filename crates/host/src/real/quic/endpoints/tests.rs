@@ -84,3 +84,61 @@ async fn datagrams_do_not_pile_up_before_the_stream_begins_or_while_nobody_reads
         }
     }
 }
+
+/// The kernel hands over up to 64 KiB of packets at once, and a peer can fill all but one of them with junk.
+#[tokio::test]
+async fn data_that_waits_to_be_read_keeps_no_other_packet_in_memory() {
+    let (listener, address) = listener_with_room_for(1);
+    let (near, far) = call(&listener, address, 1, [1; 16]).await;
+    let mut sent = near.connection.open_uni().await.unwrap();
+    sent.write_all(&[7; 20_000]).await.unwrap();
+    sent.finish().unwrap();
+
+    let mut received = far.connection.accept_uni().await.unwrap();
+    let mut pieces = Vec::new();
+    while let Some(piece) = received.read_chunk(usize::MAX, true).await.unwrap() {
+        pieces.push(piece.bytes);
+    }
+    let sharing = pieces.iter().filter(|piece| !piece.is_unique()).count();
+    assert!(sharing < pieces.len() / 2, "{sharing} of {} pieces share their memory", pieces.len());
+}
+
+/// A peer decides how long its connection's task takes over a packet. Here that task never gets any further.
+#[test]
+fn a_connection_that_is_far_behind_does_not_stop_the_others_on_its_port() {
+    const SENT_BYTES: usize = 24 << 20;
+    let new_runtime = || runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let running = new_runtime();
+    let stalled = new_runtime();
+    let (listener, address) = running.block_on(async { listener_with_room_for(2) });
+    let slow = running.spawn({
+        let tls = tls::client(&key(1), key(0).public(), LinkKind::Bidder).unwrap();
+        let round_trip = Duration::from_millis(10);
+        async move { Dialler::default().call(address, tls, [1; 16], Profile::Bidder, round_trip).await }
+    });
+    let expected = listener.expect([1; 16], key(1).public().clone(), LinkKind::Bidder, Profile::Bidder);
+    let (slow, _behind) = std::thread::scope(|scope| {
+        let accepting = scope.spawn(|| stalled.block_on(expected));
+        let slow = running.block_on(slow).unwrap().unwrap();
+        running.block_on(async {
+            while !accepting.is_finished() {
+                sleep(Duration::from_millis(1)).await;
+            }
+        });
+        (slow, accepting.join().unwrap())
+    });
+
+    running.block_on(async {
+        slow.connection.send_datagram(Bytes::from_static(&[0])).unwrap();
+        let (near, far) = call(&listener, address, 2, [2; 16]).await;
+        let send = async {
+            let mut stream = near.connection.open_uni().await?;
+            stream.write_all(&vec![0; SENT_BYTES]).await.map_err(io::Error::from)
+        };
+        let receive = async {
+            let mut stream = far.connection.accept_uni().await?;
+            stream.read_exact(&mut vec![0; SENT_BYTES]).await.map_err(io::Error::other)
+        };
+        tokio::try_join!(send, receive).unwrap();
+    });
+}
