@@ -1,69 +1,45 @@
-//! UDP sockets, and the handshakes by which a link gets its QUIC connection.
+//! The handshakes by which a link gets its QUIC connection.
 
-use super::{Accepted, Profile, backlog::BoundedRuntime};
+use super::{
+    Accepted, Profile,
+    port::{Port, Ticket},
+};
 use crate::{LinkKind, real::tls};
 use bulkhead_primitives::PublicKey;
 use parking_lot::Mutex;
 use quinn::{
-    ClientConfig, Connection, ConnectionError, ConnectionId, Endpoint, EndpointConfig, Incoming,
-    ServerConfig,
+    ClientConfig, Connection, ConnectionError, ConnectionId, ServerConfig,
     crypto::rustls::{HandshakeData, QuicClientConfig, QuicServerConfig},
 };
 use rustls::pki_types::CertificateDer;
-use socket2::SockRef;
 use std::{
     collections::BTreeMap,
     io,
-    net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket},
-    sync::{Arc, OnceLock},
+    net::{Ipv4Addr, Ipv6Addr, SocketAddr},
+    sync::Arc,
     time::Duration,
 };
-use tokio::{
-    runtime,
-    sync::{OwnedSemaphorePermit, Semaphore, mpsc},
-    task::JoinSet,
-};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-/// Six peers send a layer at once. The kernel gives no more than `net.core.rmem_max`.
-const SOCKET_BUFFER_BYTES: usize = 16 << 20;
-/// First packets that wait to have their tickets looked at.
-const CALLS_MAX: usize = 1024;
-
-pub type Ticket = [u8; 16];
+/// The rest of a caller's first flight, which waits while its first packet is looked at.
+const FIRST_FLIGHT_BYTES: u64 = 4 << 10;
 
 pub fn ticket(session: &rustls::Connection) -> io::Result<Ticket> {
     session.export_keying_material([0; 16], b"EXPORTER-bulkhead-quic-ticket", None).map_err(io::Error::other)
 }
 
-fn bind(address: SocketAddr, server: Option<ServerConfig>) -> io::Result<Endpoint> {
-    let socket = UdpSocket::bind(address)?;
-    SockRef::from(&socket).set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
-    SockRef::from(&socket).set_send_buffer_size(SOCKET_BUFFER_BYTES)?;
-    let _inside = receiving_thread()?.enter();
-    Endpoint::new(EndpointConfig::default(), server, socket, Arc::new(BoundedRuntime::default()))
-}
-
-/// A thread that only takes packets out of the sockets, and hands them to their connections' tasks. Linux's usual
-/// buffer holds 3 ms of a layer, which is less than a light thread may be busy for.
-fn receiving_thread() -> io::Result<&'static runtime::Runtime> {
-    static THREAD: OnceLock<io::Result<runtime::Runtime>> = OnceLock::new();
-    let start =
-        || runtime::Builder::new_multi_thread().worker_threads(1).thread_name("udp").enable_all().build();
-    THREAD.get_or_init(start).as_ref().map_err(|error| io::Error::from(error.kind()))
-}
-
 /// A process's sockets for calling, one for each version of IP. Each is made when it is first needed.
 #[derive(Default)]
-pub struct Dialler([Mutex<Option<Endpoint>>; 2]);
+pub struct Dialler([Mutex<Option<Arc<Port>>>; 2]);
 
 impl Dialler {
-    fn endpoint_for(&self, address: SocketAddr) -> io::Result<Endpoint> {
+    fn port_for(&self, address: SocketAddr) -> io::Result<Arc<Port>> {
         let mut slot = self.0[usize::from(address.is_ipv6())].lock();
-        if let Some(endpoint) = &*slot {
-            return Ok(endpoint.clone());
+        if let Some(port) = &*slot {
+            return Ok(port.clone());
         }
         let any = if address.is_ipv6() { Ipv6Addr::UNSPECIFIED.into() } else { Ipv4Addr::UNSPECIFIED.into() };
-        Ok(slot.insert(bind(SocketAddr::new(any, 0), None)?).clone())
+        Ok(slot.insert(Port::bind(SocketAddr::new(any, 0))?).clone())
     }
 
     /// Tries for as long as there is no answer. `tls` demands the key that the TCP connection proved.
@@ -75,7 +51,8 @@ impl Dialler {
         profile: Profile,
         round_trip: Duration,
     ) -> io::Result<Accepted> {
-        let endpoint = self.endpoint_for(address)?;
+        let inbox = self.port_for(address)?.inbox(ticket)?;
+        let endpoint = inbox.open(None, profile.window_bytes(), Vec::new())?;
         let mut config =
             ClientConfig::new(Arc::new(QuicClientConfig::try_from(tls).map_err(io::Error::other)?));
         config.transport_config(profile.transport(round_trip));
@@ -83,7 +60,7 @@ impl Dialler {
         let name = address.ip().to_string();
         loop {
             match endpoint.connect_with(config.clone(), address, &name).map_err(io::Error::other)?.await {
-                Ok(connection) => return Ok(Accepted { connection, profile, _permits: Vec::new() }),
+                Ok(connection) => return Ok(Accepted { connection, profile }),
                 // Only silence is tried again, so a peer cannot make us spin.
                 Err(ConnectionError::TimedOut) => {}
                 Err(error) => return Err(error.into()),
@@ -92,16 +69,11 @@ impl Dialler {
     }
 }
 
-/// Where the first packets that carry each valid ticket go.
-type Tickets = Arc<Mutex<BTreeMap<Ticket, mpsc::Sender<Box<Incoming>>>>>;
-
 /// The UDP port beside a TCP listener.
 pub struct Listener {
-    tickets: Tickets,
-    for_operators: Arc<ServerConfig>,
-    for_bidders: Arc<ServerConfig>,
+    port: Arc<Port>,
+    crypto: Arc<QuicServerConfig>,
     room: Arc<Room>,
-    _task: JoinSet<()>,
 }
 
 /// How many more connections each key may have, and all bidders together.
@@ -125,15 +97,6 @@ impl Room {
     }
 }
 
-/// A ticket is honoured until this is dropped.
-struct Validity(Tickets, Ticket);
-
-impl Drop for Validity {
-    fn drop(&mut self) {
-        self.0.lock().remove(&self.1);
-    }
-}
-
 impl Listener {
     pub fn bind(
         address: SocketAddr,
@@ -141,27 +104,8 @@ impl Listener {
         bidders_room: Arc<Semaphore>,
     ) -> io::Result<Self> {
         let crypto = Arc::new(QuicServerConfig::try_from(tls).map_err(io::Error::other)?);
-        let config_for = |profile: Profile| {
-            let mut config = ServerConfig::with_crypto(crypto.clone());
-            // The caller knows the round trip, and repeats its handshake. Our own guess only has to be on the safe side.
-            config.transport_config(profile.transport(Duration::from_millis(100)));
-            config.max_incoming(CALLS_MAX);
-            config.incoming_buffer_size(0);
-            // A peer whose address changes loses its TCP connection too, and calls again.
-            config.migration(false);
-            config
-        };
-        let endpoint = bind(address, Some(config_for(Profile::Operator)))?;
-        let tickets = Tickets::default();
-        let mut task = JoinSet::new();
-        task.spawn(sort_calls(endpoint, tickets.clone()));
-        Ok(Self {
-            tickets,
-            for_operators: Arc::new(config_for(Profile::Operator)),
-            for_bidders: Arc::new(config_for(Profile::Bidder)),
-            room: Arc::new(Room { of_keys: Mutex::default(), of_bidders: bidders_room }),
-            _task: task,
-        })
+        let room = Arc::new(Room { of_keys: Mutex::default(), of_bidders: bidders_room });
+        Ok(Self { port: Port::bind(address)?, crypto, room })
     }
 
     /// Honours a recognised peer's ticket for as long as the returned handshake is waited for.
@@ -172,44 +116,50 @@ impl Listener {
         kind: LinkKind,
         profile: Profile,
     ) -> impl Future<Output = Option<Accepted>> + use<> {
-        let config = match profile {
-            Profile::Bidder => self.for_bidders.clone(),
-            Profile::Operator => self.for_operators.clone(),
-        };
+        let crypto = self.crypto.clone();
         let room = self.room.clone();
-        let (sender, mut calls) = mpsc::channel(1);
-        self.tickets.lock().insert(ticket, sender);
-        let validity = Validity(self.tickets.clone(), ticket);
+        let inbox = self.port.inbox(ticket);
         async move {
-            let _validity = validity;
+            let inbox = inbox.ok()?;
+            let permits = loop {
+                inbox.until_called().await;
+                if let Some(permits) = room.take(&peer, profile) {
+                    break permits;
+                }
+                // The caller tries again, and may find room then.
+                inbox.clear();
+            };
+            let config = server_config(crypto, profile);
+            let endpoint = inbox.open(Some(config), profile.window_bytes(), permits).ok()?;
             loop {
-                let call = calls.recv().await?;
-                let Some(permits) = room.take(&peer, profile) else {
-                    // The caller tries again, and may find room then.
+                let call = endpoint.accept().await?;
+                // A failed handshake's connection lingers for a few round trips, and there is room for only one.
+                if endpoint.open_connections() > 0 {
                     call.ignore();
                     continue;
-                };
+                }
                 // A ticket travels in the clear, so it only says whom to expect.
-                if let Ok(handshake) = call.accept_with(config.clone())
+                if let Ok(handshake) = call.accept()
                     && let Ok(connection) = handshake.await
                     && proves(&connection, &peer, kind)
                 {
-                    return Some(Accepted { connection, profile, _permits: permits });
+                    endpoint.set_server_config(None);
+                    return Some(Accepted { connection, profile });
                 }
             }
         }
     }
 }
 
-async fn sort_calls(endpoint: Endpoint, tickets: Tickets) {
-    while let Some(call) = endpoint.accept().await {
-        let ticket = Ticket::try_from(&call.orig_dst_cid()[..]).ok();
-        let link = ticket.and_then(|ticket| tickets.lock().get(&ticket).cloned());
-        match link.as_ref().map(mpsc::Sender::try_reserve) {
-            Some(Ok(room)) => room.send(Box::new(call)),
-            _ => call.ignore(),
-        }
-    }
+fn server_config(crypto: Arc<QuicServerConfig>, profile: Profile) -> ServerConfig {
+    let mut config = ServerConfig::with_crypto(crypto);
+    // The caller knows the round trip, and repeats its handshake. Our own guess only has to be on the safe side.
+    config.transport_config(profile.transport(Duration::from_millis(100)));
+    config.max_incoming(1);
+    config.incoming_buffer_size(FIRST_FLIGHT_BYTES);
+    // A peer whose address changes loses its TCP connection too, and calls again.
+    config.migration(false);
+    config
 }
 
 fn proves(connection: &Connection, peer: &PublicKey, kind: LinkKind) -> bool {

@@ -11,13 +11,14 @@
 //! derive that from the TLS session on TCP, and the listener honours it only once it has recognised the caller's key.
 //! QUIC's own handshake must then prove the same key and kind of link.
 
-mod backlog;
 mod congestion;
 mod endpoints;
 mod parity;
+mod port;
 mod transfer;
 
-pub use endpoints::{Dialler, Listener, Ticket, ticket};
+pub use endpoints::{Dialler, Listener, ticket};
+pub use port::Ticket;
 pub use transfer::Sending;
 
 use super::{network::ACKNOWLEDGEMENT_PATIENCE, sockets::Socket};
@@ -30,7 +31,7 @@ use std::{
     time::{Duration, Instant},
 };
 use tokio::{
-    sync::{Notify, OwnedSemaphorePermit, mpsc, oneshot},
+    sync::{Notify, mpsc, oneshot},
     task::JoinSet,
 };
 
@@ -114,8 +115,6 @@ impl Profile {
 pub struct Accepted {
     connection: Connection,
     profile: Profile,
-    /// Its places among those that a listener takes.
-    _permits: Vec<OwnedSemaphorePermit>,
 }
 
 /// What a link's reader and writer share of its move to QUIC. Dropping it ends the QUIC connection.

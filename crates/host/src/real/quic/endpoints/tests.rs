@@ -3,7 +3,12 @@ use crate::real::quic::transfer;
 use bulkhead_primitives::SecretKey;
 use bytes::Bytes;
 use futures::FutureExt;
-use tokio::time::{sleep, timeout};
+use std::net::UdpSocket;
+use tokio::{
+    runtime,
+    sync::mpsc,
+    time::{sleep, timeout},
+};
 
 #[tokio::test]
 async fn a_stolen_ticket_gets_no_other_key_and_no_other_kind_of_link_in() {
