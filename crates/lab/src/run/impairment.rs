@@ -328,3 +328,41 @@ impl Writer for Outward {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use bulkhead_host::{Runtime, Threads};
+
+    struct Recorder(Arc<Mutex<Vec<&'static str>>>);
+
+    impl Writer for Recorder {
+        fn write(&mut self, _frames: Vec<Bytes>) -> Attempt<'_, ()> {
+            self.0.lock().push("write");
+            Box::pin(async { Ok(()) })
+        }
+
+        fn finish(&mut self) -> Attempt<'_, ()> {
+            self.0.lock().push("finish");
+            Box::pin(async { Ok(()) })
+        }
+    }
+
+    #[test]
+    fn a_writer_is_finished_after_its_last_frame_whether_or_not_that_was_delayed() {
+        let runtime = Runtime::new(Threads { light: 1, heavy: 1 }).unwrap();
+        for delay in [Duration::ZERO, Duration::from_millis(20)] {
+            let (impairment, _) = Impairment::new(&runtime.host_without_disk(), None);
+            impairment.set(Conditions { delay, ..Conditions::default() });
+            let route = Arc::new(impairment.route(SecretKey::from_seed(&[1; 32]).public()));
+            let calls = Arc::default();
+            let direct = Box::new(Recorder(Arc::clone(&calls)));
+            let mut writer = Outward { route, direct: Some(direct), delayed: None };
+            runtime.block_on(async {
+                writer.write(vec!["last".into()]).await.unwrap();
+                writer.finish().await.unwrap();
+            });
+            assert_eq!(*calls.lock(), ["write", "finish"]);
+        }
+    }
+}
