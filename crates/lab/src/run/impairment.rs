@@ -22,7 +22,7 @@ use std::{
     task::{Context, Poll, ready},
     time::Duration,
 };
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 
 const SLOW_BY: Duration = Duration::from_millis(500);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -256,7 +256,13 @@ impl Reader for Inward {
 struct Outward {
     route: Arc<Route>,
     direct: Option<Box<dyn Writer>>,
-    delayed: Option<mpsc::Sender<Parcel>>,
+    delayed: Option<DelayLine>,
+}
+
+/// The task that writes delayed parcels. It finishes its writer once the queue is dropped and empty.
+struct DelayLine {
+    queue: mpsc::Sender<Parcel>,
+    finished: oneshot::Receiver<io::Result<()>>,
 }
 
 impl Outward {
@@ -265,7 +271,7 @@ impl Outward {
             self.delayed = Some(delay_line(self.route.clone(), writer));
         }
         match &self.delayed {
-            Some(queue) if queue.send(parcel).await.is_ok() => Ok(()),
+            Some(line) if line.queue.send(parcel).await.is_ok() => Ok(()),
             _ => Err(io::ErrorKind::BrokenPipe.into()),
         }
     }
@@ -294,7 +300,8 @@ impl Outward {
     }
 }
 
-fn delay_line(route: Arc<Route>, mut writer: Box<dyn Writer>) -> mpsc::Sender<Parcel> {
+fn delay_line(route: Arc<Route>, mut writer: Box<dyn Writer>) -> DelayLine {
+    let (report, finished) = oneshot::channel();
     let (queue, mut waiting) = mpsc::channel::<Parcel>(1 << 14);
     let host = route.shared.host.clone();
     host.spawn(async move {
@@ -302,10 +309,11 @@ fn delay_line(route: Arc<Route>, mut writer: Box<dyn Writer>) -> mpsc::Sender<Pa
             route.await_arrival(&parcel).await;
             writer.write(parcel.frames).await?;
         }
+        report.send(writer.finish().await).ok();
         io::Result::Ok(())
     })
     .detach();
-    queue
+    DelayLine { queue, finished }
 }
 
 impl Writer for Outward {
@@ -325,6 +333,17 @@ impl Writer for Outward {
             }
             let leaving = Leaving::At(self.route.shared.host.wall_clock());
             self.enqueue(Parcel { frames, leaving, delay }).await
+        })
+    }
+
+    fn finish(&mut self) -> Attempt<'_, ()> {
+        Box::pin(async move {
+            if let Some(writer) = &mut self.direct {
+                return writer.finish().await;
+            }
+            let DelayLine { queue, finished } = self.delayed.take().ok_or(io::ErrorKind::BrokenPipe)?;
+            drop(queue);
+            finished.await.map_err(|_| io::ErrorKind::BrokenPipe)?
         })
     }
 }
