@@ -202,7 +202,7 @@ fn a_bidder_moves_only_when_it_is_busy_and_there_is_memory_for_it() {
 
         echo(&mut near, &mut far, 100_000).await;
         path.assert_calls_go_unanswered().await;
-        runtime.allow_quic_from_bidders(4 << 20);
+        runtime.allow_quic_from_bidders(6 << 20);
         while path.packets.from_listener.load(Relaxed) < 1_000 {
             echo(&mut near, &mut far, 1 << 20).await;
         }

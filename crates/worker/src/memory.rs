@@ -8,7 +8,7 @@
 //! | --- | --- | --- |
 //! | sheets, records, and what is kept for laggards | 1/8 | all shards and windows |
 //! | bidders' links | 1/16 | all bidders |
-//! | the QUIC connections of busy bidders | 1/32. Any more stay on TCP | all bidders |
+//! | the QUIC connections of busy bidders | 3/64. Any more stay on TCP | all bidders |
 //! | sheets that wait for their check | 1/32, and one request for each party | all bidders |
 //! | bids as shares | 1/16 | each open window |
 //! | prepared products, and pages touched ahead of the close | 1/16 each | the window that closes next, which inherits the products |
@@ -16,6 +16,9 @@
 //!
 //! The last three are parts of what one shard has. The rest is for the sheets' index and the results, which the
 //! deployment's capacity bounds (`bulkhead_deployment::sizing`).
+//!
+//! The QUIC connections of operators have no part. Honest ones count among the fixed bytes, and `docs/limits.md` says
+//! what a cheater's can hold.
 
 use bulkhead_deployment::sizing::FIXED_BYTES;
 use bulkhead_host::{LinkBudget, SpoolBudget};
@@ -27,7 +30,7 @@ const LINK_BYTES_MIN: usize = 16 << 20;
 
 /// What to give [`Runtime::allow_quic_from_bidders`](bulkhead_host::Runtime::allow_quic_from_bidders).
 pub fn bidders_quic_bytes(memory_bytes: u64) -> usize {
-    usize::try_from(memory_bytes / 32).unwrap_or(usize::MAX)
+    usize::try_from(memory_bytes / 64 * 3).unwrap_or(usize::MAX)
 }
 
 pub struct Budgets {

@@ -50,8 +50,9 @@ pub enum Profile {
 }
 
 impl Profile {
-    /// What one bidder's connection can make us hold: both windows, three beyond a gap, and parity.
-    pub const BIDDER_BYTES_MAX: usize = 8 * Self::Bidder.window_bytes();
+    /// What one bidder's connection can make us hold: its inbox, both windows with their waste, three windows beyond a
+    /// gap, parity, and the blocks on their way to the reader.
+    pub const BIDDER_BYTES_MAX: usize = 12 * Self::Bidder.window_bytes();
 
     /// `None` for links that stay within one operator, or are used once.
     pub fn of(kind: LinkKind) -> Option<Self> {
