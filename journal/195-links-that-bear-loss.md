@@ -56,8 +56,9 @@ A product's price of 8 in place of 24 gave 1.61 and 1.64 s against 1.68 and 1.72
 
 ## Wrong guesses
 - **We added a way to exhaust a worker's memory**, which [an independent attack](192-attacking-quic-quotas-and-the-report.md) found. The library queues packets for each connection without a bound, and the
-  receiving thread removed the only brake. We cannot see those queues, but we run their tasks, and a finished poll has emptied one. So the socket is not read more than 16 MiB ahead of the
-  earliest unanswered wake. The same flood now takes a process from 23 MiB to 34, where it took it to 1,501.
+  receiving thread removed the only brake. We cannot see those queues, but we run their tasks, and a finished poll has emptied one. So the socket was not read more than 16 MiB ahead of the
+  earliest unanswered wake. The same flood then took a process from 23 MiB to 34, where it had taken it to 1,501. But that let one slow connection stop all the others,
+  and [an inbox for each link](198-an-inbox-for-each-link.md) has replaced it.
 - An idle TCP connection with a limit on unacknowledged data dies when *one* keep-alive probe is lost. That is our reading of why, at 1%, links timed out within minutes once their frames had moved to QUIC. The limit is now lifted at the move.
 - We expected the way to the bidders to shrink to one hop. The last carrier still has its results 150 to 250 ms after they are computed. All 640 bidders share one machine of 8 cores,
   which may explain much of that. We did not confirm it.

@@ -170,3 +170,4 @@ If you read only five, read 01, 40, 71, 100 and 125.
 | [191](191-attacking-the-stock-and-the-masks.md) | Attacking the stock and the masks |
 | [192](192-attacking-quic-quotas-and-the-report.md) | Attacking QUIC, the quotas and the report |
 | [195](195-links-that-bear-loss.md) | Links that bear loss |
+| [198](198-an-inbox-for-each-link.md) | An inbox for each link |
