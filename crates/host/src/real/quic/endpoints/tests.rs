@@ -63,6 +63,15 @@ async fn one_bidder_cannot_take_the_room_of_all() {
     call(&listener, address, 2, [3; 16]).await;
 }
 
+#[tokio::test]
+async fn a_connection_that_has_ended_gives_its_room_back() {
+    let (listener, address) = listener_with_room_for(1);
+    for number in 1..=3 {
+        let called = timeout(Duration::from_secs(60), call(&listener, address, 1, [number; 16])).await;
+        assert!(called.is_ok(), "an earlier connection still has the room");
+    }
+}
+
 /// A waiting datagram of one byte keeps all that the kernel handed over with it, which may be 64 KiB.
 #[tokio::test]
 async fn datagrams_do_not_pile_up_before_the_stream_begins_or_while_nobody_reads_it() {
