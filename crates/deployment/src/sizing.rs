@@ -146,3 +146,33 @@ fn round_up(members: u64) -> u64 {
     let step = 1 << members.max(1).ilog2().saturating_sub(2);
     members.max(1).next_multiple_of(step)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use bulkhead_engine::Engine;
+    use std::sync::Arc;
+
+    const MEMORY_BYTES: u64 = 1 << 30;
+
+    fn capacity_for(output: &str) -> Capacity {
+        let source = format!(
+            "committee 7 tolerating 2; family Carrier; program wordy() {{
+                input bids: [u8] from Carrier {{read: all, trust: sender}};
+                let bids = endorse bids to {{trust: all}};
+                output table to all = {output};
+            }}"
+        );
+        let engine = Engine::new(Arc::new(bulkhead_compiler::compile(&source, Default::default()).unwrap()));
+        let program = crate::describe("wordy", &source, &engine, 1, bulkhead_sharing::Shape::SMALL);
+        capacity(&program.form, MEMORY_BYTES, 0)
+    }
+
+    #[test]
+    fn the_capacity_pays_for_results_that_are_far_larger_than_their_bids() {
+        let capacity =
+            capacity_for("bids.map(|bid| indices(1024).map(|step| bid.value as u64 + step as u64))");
+        assert!(capacity.bids * 8192 <= MEMORY_BYTES / 4, "{capacity:?}");
+        assert!(capacity.bids * 8192 >= MEMORY_BYTES / 16, "{capacity:?}");
+    }
+}

@@ -54,6 +54,19 @@ fn quotas_never_add_up_to_more_than_the_capacity() {
 }
 
 #[test]
+fn a_round_lists_no_more_auctions_than_the_capacity_pays_for() {
+    let mut ledger = ledger(2);
+    let list = |first, count| {
+        let parameters = vec![vec![party(0).to_word()]; count];
+        Change::List { deployment: 0, round: 5, first, parameters }
+    };
+    // The fixture has room for 10,000 in each shard.
+    enact(&mut ledger, list(0, 19_999)).unwrap();
+    assert!(enact(&mut ledger, list(19_999, 2)).is_err());
+    enact(&mut ledger, list(19_999, 1)).unwrap();
+}
+
+#[test]
 fn a_sheet_is_judged_by_the_slots_of_its_own_round() {
     let mut ledger = ledger(1);
     enact(&mut ledger, limit(0, SMALL, None)).unwrap();
