@@ -57,6 +57,43 @@ fn hear_five_seals(bench: &mut Bench, holders: usize) {
     }
 }
 
+/// Takes the holder's requests for sheets out of flight.
+fn take_requests(bench: &mut Bench) -> Vec<SheetId> {
+    let mut ids = Vec::new();
+    for (_, _, message) in std::mem::take(&mut bench.in_flight) {
+        if let Message::WantSheets(wanted) = message {
+            ids.extend(wanted);
+        }
+    }
+    ids
+}
+
+#[test]
+fn a_peer_that_is_slow_to_hand_over_sheets_is_not_asked_for_them_all_again() {
+    let mut bench = closed_holder();
+    let sheets: Vec<_> = (0..400).map(|number| bench.sheet(number % 4, 1 + u64::from(number))).collect();
+    show_book(&mut bench, &sheets);
+    assert_eq!(take_requests(&mut bench).len(), sheets.len());
+
+    for _ in 0..10 * RETRY_TICKS {
+        bench.nodes[HOLDER].intake.tick(&bench.ledger);
+        bench.drive(HOLDER);
+    }
+    let repeated = take_requests(&mut bench);
+    assert!(!repeated.is_empty() && repeated.len() < sheets.len(), "{} asked again", repeated.len());
+
+    // The first request was lost after all. Answering the repeats leads to the rest, with no further tick.
+    let mut wanted = repeated;
+    while !has_held(&bench) {
+        assert!(!wanted.is_empty());
+        let answer = sheets.iter().filter(|sheet| wanted.contains(&bench.id(sheet))).cloned().collect();
+        tell(&mut bench, AUTHOR, Message::Sheets(answer));
+        if !has_held(&bench) {
+            wanted = take_requests(&mut bench);
+        }
+    }
+}
+
 #[test]
 fn a_late_sheet_is_held_without_a_fetch_once_it_is_on_the_disk() {
     let mut bench = closed_holder();
