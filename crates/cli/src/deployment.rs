@@ -88,7 +88,8 @@ impl Compilation {
         let most_bids = rule.engine.most_bids_within(Budget { memory_bytes: budget_bytes, time });
         let batch_bytes = budget_bytes.min(bulkhead_deployment::BATCH_BYTES_MAX);
         let program = bulkhead_deployment::describe(name, &rule.source, &rule.engine, shards, shape);
-        let capacity = sizing::capacity(&program.form, memory_bytes, budget_bytes);
-        Program { capacity, max_auction_bids: Some(most_bids), batch_bytes, ..program }
+        let program = Program { max_auction_bids: Some(most_bids), batch_bytes, ..program };
+        let capacity = sizing::capacity(&program, &rule.engine, memory_bytes, budget_bytes);
+        Program { capacity, ..program }
     }
 }

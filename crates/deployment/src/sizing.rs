@@ -2,6 +2,7 @@
 //!
 //! Motions carry these as plain numbers, so changing a default here changes nothing that is deployed.
 
+use bulkhead_engine::Engine;
 use bulkhead_primitives::Party;
 use bulkhead_protocol::{
     form::{Form, Giver, InputForm},
@@ -19,10 +20,16 @@ pub const FIXED_BYTES: u64 = 192 << 20;
 /// A sheet's entries in the index and the books stay in memory, for each of the seven operators that its party may
 /// have sent other sheets, and in both open rounds. At about 250 bytes each, they then take three tenths of this.
 const MEMORY_A_SHEET_BYTES: u64 = 12 << 10;
-/// A bid itself goes to disk when memory is short. What stays is its part of the results, taken to be like its fields.
+/// A bid itself goes to disk when memory is short. What stays is its part of the results: an opening or a
+/// receipt, which is like its fields, or what the rule can make of it if that is more.
 const MEMORY_A_BID_BYTES: u64 = 16;
 const MEMORY_A_SEALED_BYTE: u64 = 8;
 const MEMORY_A_CLEAR_BYTE: u64 = 2;
+/// Results are also kept for the windows before, and are copied to be stored and sent.
+const MEMORY_A_RESULT_BYTE: u64 = 4;
+/// An auction's entries in the listings that a ledger remembers, in the table and among the results take about 1 KiB.
+const MEMORY_AN_AUCTION_BYTES: u64 = 8 << 10;
+const MEMORY_A_PARAMETER_BYTES: u64 = 512;
 
 /// No default is larger, however few parties share the capacity: a quota that nobody needs only helps a cheater.
 const BIDS_MAX: u64 = 400_000;
@@ -50,11 +57,26 @@ pub fn default_auction_time(period: Option<Duration>) -> Duration {
 }
 
 /// What so much memory for one shard pays for. An auction may take a quarter of it, so a larger budget needs more.
-pub fn capacity(form: &Form, memory_bytes: u64, auction_budget_bytes: u64) -> Capacity {
+///
+/// `engine` must run the program, whose own capacity is not looked at.
+pub fn capacity(
+    program: &Program,
+    engine: &Engine,
+    memory_bytes: u64,
+    auction_budget_bytes: u64,
+) -> Capacity {
+    let form = &program.form;
+    let results = engine.result_price(program.max_auction_bids.unwrap_or(u64::MAX));
     let field_bytes = |input: &InputForm| {
         MEMORY_A_SEALED_BYTE * input.sealed_bytes as u64 + MEMORY_A_CLEAR_BYTE * input.clear_bytes as u64
     };
-    let bid_bytes = MEMORY_A_BID_BYTES + form.inputs.iter().map(field_bytes).max().unwrap_or(0);
+    let fields_bytes = form.inputs.iter().map(field_bytes).max().unwrap_or(0);
+    let result_bytes = results.bytes_a_bid.saturating_mul(MEMORY_A_RESULT_BYTE);
+    let bid_bytes = result_bytes.max(MEMORY_A_BID_BYTES + fields_bytes);
+    let listing_bytes = MEMORY_AN_AUCTION_BYTES + MEMORY_A_PARAMETER_BYTES * form.parameters as u64;
+    // Bids and auctions can both be at their limits, so what an auction gives without bids is priced twice as high.
+    let auction_bytes =
+        results.bytes_an_auction.saturating_mul(2 * MEMORY_A_RESULT_BYTE).saturating_add(listing_bytes);
     // All stages of a round are open together.
     let stages_with_bids: BTreeSet<_> = form.inputs.iter().map(|input| input.stage).collect();
     let divisible_bytes = memory_bytes.saturating_sub(FIXED_BYTES).max(memory_bytes / 4);
@@ -62,6 +84,7 @@ pub fn capacity(form: &Form, memory_bytes: u64, auction_budget_bytes: u64) -> Ca
     Capacity {
         bids: window_bytes / bid_bytes,
         sheets: window_bytes / MEMORY_A_SHEET_BYTES,
+        auctions: divisible_bytes / auction_bytes,
         memory_bytes: memory_bytes.max(auction_budget_bytes.saturating_mul(4)),
     }
 }
@@ -150,7 +173,6 @@ fn round_up(members: u64) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use bulkhead_engine::Engine;
     use std::sync::Arc;
 
     const MEMORY_BYTES: u64 = 1 << 30;
@@ -165,7 +187,7 @@ mod tests {
         );
         let engine = Engine::new(Arc::new(bulkhead_compiler::compile(&source, Default::default()).unwrap()));
         let program = crate::describe("wordy", &source, &engine, 1, bulkhead_sharing::Shape::SMALL);
-        capacity(&program.form, MEMORY_BYTES, 0)
+        capacity(&program, &engine, MEMORY_BYTES, 0)
     }
 
     #[test]
@@ -174,5 +196,12 @@ mod tests {
             capacity_for("bids.map(|bid| indices(1024).map(|step| bid.value as u64 + step as u64))");
         assert!(capacity.bids * 8192 <= MEMORY_BYTES / 4, "{capacity:?}");
         assert!(capacity.bids * 8192 >= MEMORY_BYTES / 16, "{capacity:?}");
+    }
+
+    #[test]
+    fn the_capacity_pays_for_results_that_take_no_bids() {
+        let capacity = capacity_for("indices(1024).map(|step| bids.count() as u64 + step as u64)");
+        assert!(capacity.auctions * 8192 <= MEMORY_BYTES / 8, "{capacity:?}");
+        assert!(capacity.auctions * 8192 >= MEMORY_BYTES / 32, "{capacity:?}");
     }
 }

@@ -4,14 +4,14 @@
 //! the lists. The bounds on rows and turns hold whatever the bids say. The bytes that a row takes are an estimate.
 //! They leave out what the engine spends on a small batch to save exchanges, which it keeps to some tens of MiB.
 //!
-//! Two things rest on it: which parties may be admitted, and how a round is cut into batches. The second picks the
-//! mask of every gate, so it must follow from the program alone.
+//! Three things rest on it: which parties may be admitted, what a round's results can add up to, and how a round is
+//! cut into batches. The last picks the mask of every gate, so it must follow from the program alone.
 
-use crate::Engine;
+use crate::{Engine, bytes};
 use bulkhead_compiler::{Compiled, Mechanism};
 use bulkhead_language::{
     ir::{Block, Op, Statement, Var},
-    scalar::Binary,
+    scalar::{Binary, Scalar},
 };
 use std::{collections::BTreeMap, sync::atomic::Ordering};
 
@@ -38,6 +38,16 @@ pub struct Footprint {
     pub memory_bytes: u64,
     /// Of all loops, which run one after another.
     pub turns: u64,
+    /// Of the outputs of all stages, and of the state and the variables that they carry on. Unlike the rest, these
+    /// outlast the auction's batch. The openings of commitments are left out, since they are as large as their bids.
+    pub result_bytes: u64,
+}
+
+/// A line that lies above [`Footprint::result_bytes`], so that it bounds a round however its bids are spread.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct ResultPrice {
+    pub bytes_an_auction: u64,
+    pub bytes_a_bid: u64,
 }
 
 /// The most that one statement works on, in any of its runs.
@@ -55,11 +65,27 @@ pub struct Extent {
 impl Engine {
     /// The most that an auction can cost in which no input has more than so many bids.
     pub fn footprint(&self, bids: u64) -> Footprint {
-        let unbounded = Footprint { rows: u64::MAX, memory_bytes: u64::MAX, turns: u64::MAX };
+        let unbounded =
+            Footprint { rows: u64::MAX, memory_bytes: u64::MAX, turns: u64::MAX, result_bytes: u64::MAX };
         self.analyse(bids).map_or(unbounded, |analysis| analysis.footprint)
     }
 
-    /// For such an auction, by each statement's first result.
+    /// For auctions in which no input has more than `bids_max` bids.
+    pub fn result_price(&self, bids_max: u64) -> ResultPrice {
+        let bytes_an_auction = self.footprint(1).result_bytes;
+        let mut bytes_a_bid = 0;
+        let mut fewest = 2;
+        // Results never shrink with more bids. So in each step, the fewest bids pay for the results of the most.
+        while fewest <= bids_max.min(BIDS_MAX) {
+            let most = bids_max.min(fewest + fewest / 4);
+            let added_bytes = self.footprint(most).result_bytes.saturating_sub(bytes_an_auction);
+            bytes_a_bid = added_bytes.div_ceil(fewest).max(bytes_a_bid);
+            fewest = most + 1;
+        }
+        ResultPrice { bytes_an_auction, bytes_a_bid }
+    }
+
+    /// For an auction in which no input has more than so many bids, by each statement's first result.
     pub(crate) fn extents(&self, bids: u64) -> Option<Vec<Extent>> {
         Some(self.analyse(bids)?.extents)
     }
@@ -81,6 +107,7 @@ impl Engine {
         };
         let statements: Vec<_> = self.compiled.program.stages.iter().flatten().collect();
         analysis.block(&statements, &[]);
+        analysis.note_carries();
         if analysis.has_given_up() { None } else { Some(analysis) }
     }
 
@@ -239,7 +266,43 @@ impl Analysis<'_> {
         let sizes = self.results(statement);
         self.define(&statement.results, sizes);
         self.note_extent(statement);
+        self.note_result(&statement.op);
         self.lanes.extend(inner_lanes);
+    }
+
+    fn note_result(&mut self, op: &Op) {
+        match op {
+            Op::Output { to, values, .. } => {
+                let recipients = to.map_or(0, |to| self.sizes[to.index()].outer().rows).max(1);
+                self.add_result_bytes(recipients, bytes::TAG);
+                for &value in values {
+                    self.note_written(value);
+                }
+            }
+            Op::Keep { value, .. } => self.note_written(*value),
+            _ => {}
+        }
+    }
+
+    fn note_carries(&mut self) {
+        for &var in self.compiled.carried.iter().flatten() {
+            self.note_written(var);
+        }
+    }
+
+    /// A list is written as its length and then its rows: see [`bytes`].
+    fn note_written(&mut self, var: Var) {
+        let mut count = 1;
+        for lists in self.sizes[var.index()].lists.clone() {
+            self.add_result_bytes(count, Scalar::COUNT);
+            count = lists.rows;
+        }
+        self.add_result_bytes(count, self.compiled.program[var].ty.scalar);
+    }
+
+    fn add_result_bytes(&mut self, count: u64, scalar: Scalar) {
+        let added_bytes = count.saturating_mul(bytes::width(scalar) as u64);
+        self.footprint.result_bytes = self.footprint.result_bytes.saturating_add(added_bytes);
     }
 
     fn note_extent(&mut self, statement: &Statement) {

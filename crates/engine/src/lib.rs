@@ -32,7 +32,7 @@ pub use bulkhead_circuit::Shape;
 pub use commitment::Opening;
 pub use committee::Dormant;
 pub use estimate::Estimate;
-pub use footprint::Footprint;
+pub use footprint::{Footprint, ResultPrice};
 pub use forecast::Forecast;
 pub use layout::Sizes;
 pub use price::{Budget, Price, WorstCase};

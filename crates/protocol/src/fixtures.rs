@@ -20,7 +20,8 @@ pub const BIDDERS: u32 = 4;
 pub const AUCTIONS: u32 = 4;
 pub const QUOTA: Quota = Quota { bids: 40, sheets: 20, slots: 256 };
 /// Room for two parties more than are admitted.
-pub const CAPACITY: Capacity = Capacity { bids: 6 * QUOTA.bids, sheets: 6 * QUOTA.sheets, memory_bytes: 0 };
+pub const CAPACITY: Capacity =
+    Capacity { bids: 6 * QUOTA.bids, sheets: 6 * QUOTA.sheets, auctions: 10_000, memory_bytes: 0 };
 
 pub fn operator_key(operator: OperatorId) -> SecretKey {
     SecretKey::from_seed(&[operator.0; 32])

@@ -20,16 +20,19 @@ impl Quota {
     pub const UNLIMITED: Self = Self { bids: u64::MAX, sheets: u64::MAX, slots: 256 };
 }
 
-/// What all parties' quotas may add up to, in one shard of one window.
+/// What one shard of one window has room for. All parties' quotas may add up to its bids and its sheets.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Capacity {
     pub bids: u64,
     pub sheets: u64,
+    /// An auction has a listing and a result even if nobody bids in it.
+    pub auctions: u64,
     /// What a worker needs for one shard at that load. An operator whose workers have less does not approve it.
     pub memory_bytes: u64,
 }
 
 impl Capacity {
     /// For rehearsals and benchmarks, in which one player speaks for every bidder.
-    pub const UNLIMITED: Self = Self { bids: u64::MAX, sheets: u64::MAX, memory_bytes: 0 };
+    pub const UNLIMITED: Self =
+        Self { bids: u64::MAX, sheets: u64::MAX, auctions: u64::MAX, memory_bytes: 0 };
 }

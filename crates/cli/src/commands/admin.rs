@@ -213,6 +213,10 @@ impl Office {
                     "one auction may exceed the budget whatever its bids; shorten the program's ranges, or raise \
                      --auction-budget or --auction-time"
                 );
+                ensure!(
+                    program.capacity.auctions > 0 && program.capacity.bids > 0,
+                    "the results of one auction may not fit the memory; output less, or raise --memory"
+                );
                 if rule.engine.auction_time(most_bids.saturating_add(1)) > time {
                     eprintln!(
                         "An auction of more than {most_bids} bids could take over {} s on the declared network, so \
@@ -366,6 +370,14 @@ fn check_numbering(auctions: &[Listing], deployment: &Deployment) -> Result<()> 
             ensure!(*auction <= next, "round {round} needs an auction {next} before it can have {auction}");
             next = next.max(auction + 1);
         }
+        // Operators would refuse too, but only once the first part of the file is listed for good.
+        ensure!(
+            u64::from(next) <= deployment.auctions_max(),
+            "nothing was listed: round {} would have {next} auctions, and the memory pays for the listings and \
+             results of {}; raise it with `admin limit --memory`",
+            listings[0].round,
+            deployment.auctions_max()
+        );
     }
     Ok(())
 }

@@ -26,6 +26,16 @@ pub fn most_bids(engine: &Engine, workload: &Workload) -> u64 {
     most
 }
 
+/// The outputs of the first stage's one auction.
+fn first_result_bytes(engine: &Engine, workload: &Workload) -> u64 {
+    let batch = engine.batch_of(workload, Window::first(0)).unwrap();
+    let mut joint = bulkhead_sharing::InTheClear::default();
+    let cleared = futures::executor::block_on(engine.clear(&batch, &mut joint)).unwrap();
+    let bulkhead_primitives::Outcome::Result { public, private } = &cleared[0].outcome else { return 0 };
+    let private_bytes: usize = private.iter().map(|(_, bytes)| bytes.len()).sum();
+    (public.len() - engine.openings_bytes(public).unwrap() + private_bytes) as u64
+}
+
 /// Clears one auction of each program.
 fn assert_bounded(program: impl Fn(u64) -> Engine) {
     let mut too_low = Vec::new();
@@ -45,6 +55,11 @@ fn assert_bounded(program: impl Fn(u64) -> Engine) {
         let rows = engine.most_rows_built();
         if rows > bound {
             too_low.push(format!("seed {seed}: {bids} bids made {rows} rows, and the bound is {bound}"));
+        }
+        let bytes = first_result_bytes(&engine, &workload);
+        let price = engine.result_price(bids);
+        if bytes > price.bytes_an_auction + bids * price.bytes_a_bid {
+            too_low.push(format!("seed {seed}: {bids} bids made {bytes} bytes of results, at {price:?}"));
         }
         if rows > bids && 2 * rows > bound {
             tight += 1;

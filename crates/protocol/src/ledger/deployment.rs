@@ -168,6 +168,11 @@ impl Deployment {
         self.listings.get(&round).map_or(&[], |listing| listing.as_slice())
     }
 
+    /// How many auctions a round may list. They fall into the shards in turn.
+    pub fn auctions_max(&self) -> u64 {
+        self.capacity.auctions.saturating_mul(self.program.shards.into())
+    }
+
     pub fn seals(&self, shard: Shard) -> &[Signed<Seal>] {
         self.seals.get(&shard).map_or(&[], Vec::as_slice)
     }
@@ -206,6 +211,8 @@ impl Deployment {
         )?;
         let fit = |words: &Vec<u64>| words.len() == self.program.form.parameters;
         require(parameters.iter().all(fit), "an auction has the wrong number of parameters")?;
+        let auctions = u64::from(first) + parameters.len() as u64;
+        require(auctions <= self.auctions_max(), "the round would have more auctions than the capacity")?;
         match self.auctions(round).len().cmp(&(first as usize)) {
             std::cmp::Ordering::Less => Err(Rejection::OutOfTurn),
             std::cmp::Ordering::Equal => self.allows_state_keys(round, parameters),

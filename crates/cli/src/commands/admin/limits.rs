@@ -121,7 +121,8 @@ impl Office {
             quotas.push((party, options.or(quota)));
         }
         let program = &deployment.program;
-        let capacity = memory_bytes.map(|bytes| sizing::capacity(&program.form, bytes, 0));
+        let engine = bulkhead_deployment::load(program)?;
+        let capacity = memory_bytes.map(|bytes| sizing::capacity(program, &engine, bytes, 0));
         if let Some(capacity) = capacity {
             let least_mib = program.capacity.memory_bytes >> 20;
             ensure!(
@@ -221,6 +222,7 @@ fn show(deployment: &Deployment, interface: &Interface) -> String {
         capacity.sheets,
         capacity.memory_bytes >> 20
     )];
+    lines.push(format!("a round may list {} auctions", deployment.auctions_max()));
     lines.extend(describe(interface, &Vec::from_iter(deployment.quotas(round))));
     lines.join("\n")
 }
