@@ -3,7 +3,8 @@
 
 Each case admits as many parties as fill the capacity, with the default quotas. They use those up in both open rounds.
 Meanwhile other parties ask one operator for replies and never read them. Then both rounds must be published.
-It needs Linux, for /proc, and seven times --memory.
+It needs Linux, for /proc, and seven times --memory. The scratch files of `market` and `netting` take tens of GiB of disk,
+and `netting` may take over a hundred. So a case is given up before it fills the disk, and --auctions makes it smaller.
 """
 import argparse
 import os
@@ -21,6 +22,8 @@ ROOT = Path(__file__).resolve().parent.parent
 OPERATORS = range(7)
 DEAF_PARTIES = 30
 DEAF_OPERATOR = 3
+# On a full disk workers stop, which says nothing of their memory.
+FREE_DISK_BYTES_MIN = 4 << 30
 
 
 @dataclass
@@ -159,6 +162,8 @@ def play(case, site, patience_s):
             while not site.stored(round_):
                 if time.monotonic() > deadline or site.kills > 20:
                     raise RuntimeError(f"round {round_} was not stored everywhere")
+                if shutil.disk_usage(site.folder).free < FREE_DISK_BYTES_MIN:
+                    raise RuntimeError(f"the disk is nearly full in round {round_}; point TMPDIR at a larger one")
                 time.sleep(0.5)
     finally:
         end(deaf)
