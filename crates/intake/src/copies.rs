@@ -26,6 +26,9 @@ const PAGE_IDS: usize = 8192;
 /// How far a list may run ahead of the sheets that we have for it.
 const MAX_LEAD_IDS: usize = 8 * PAGE_IDS;
 const FETCH_SHEETS: usize = 1024;
+/// A request that has had no answer is more often waiting at a busy peer than lost. If it were repeated in full, that
+/// peer would spend its time on the repeats and fall ever further behind. The answer to these few starts the rest.
+const REFETCH_SHEETS: usize = 16;
 const FETCH_BYTES: u64 = 1 << 20;
 const SERVED_BYTES_A_TICK: u64 = 16 << 20;
 
@@ -81,6 +84,10 @@ struct Retry {
 }
 
 impl Retry {
+    fn is_unanswered(&self) -> bool {
+        self.at_tick > 0
+    }
+
     fn is_due(&mut self, ticks: u64) -> bool {
         let is_due = ticks >= self.at_tick;
         if is_due {
@@ -149,11 +156,12 @@ impl Copy {
         let end = if is_urgent { self.ids.len() } else { self.overdue };
         let ids = self.ids.get(self.places.len()..end)?;
         let is_stuck = ids.first().is_some_and(|id| store.place(id).is_none());
+        let count = if self.fetch_retry.is_unanswered() { REFETCH_SHEETS } else { FETCH_SHEETS };
         if !is_stuck || !self.fetch_retry.is_due(ticks) {
             return None;
         }
         self.asked_until = end;
-        Some(ids.iter().filter(|id| store.place(id).is_none()).take(FETCH_SHEETS).copied().collect())
+        Some(ids.iter().filter(|id| store.place(id).is_none()).take(count).copied().collect())
     }
 }
 
