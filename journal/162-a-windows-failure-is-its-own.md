@@ -28,4 +28,5 @@ The product has no switch that makes it fail. The test in `worker` installs a lo
 processes, `checks/releases.py` builds a release that panics in round 1. All seven said so in `status`, none died, and round 2 took its bids and was agreed. After the move to the
 mended release all 1,436 bids were saved and the results were right.
 
-A stack overflow or an exhausted memory still ends the process at each attempt. That is in [the limits](../docs/limits.md).
+A stack overflow or an exhausted memory still ends the process at each attempt. [Journal 199](199-what-a-round-can-take.md) looked for programs that cause either, and has
+the capacity pay for the two that it found. The rest is in [the limits](../docs/limits.md).

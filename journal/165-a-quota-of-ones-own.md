@@ -45,3 +45,5 @@ We chose equal shares for the roles, each cut for at least 64 members, and cut a
 
 A large carrier that sends one bid a sheet no longer fits the default, and needs `admin limit --sheets`. Four members of `netting` get 31 slots each by
 default, since room is kept for 64. Quotas add up to several times a real round, so the largest round that they allow may not fit its window, and `admit` warns of that.
+
+The price of a bid took its results to be like its fields, and auctions were free. [Journal 199](199-what-a-round-can-take.md) prices both.

@@ -56,4 +56,5 @@ With all bids in one auction, and each operator sent other sheets, it passed in 
 ## What is left
 
 In one of those runs the operators took 39 s after the close to fetch and check each other's sheets. That costs no bid, but it is a wait that bidders can cause.
+[Journal 199](199-what-a-round-can-take.md) measures it again, and says why the full `market` and `netting` cases take so long.
 We did not measure the wait from the close to the result before and after this change. The rest is in [the limits](../docs/limits.md).

@@ -171,3 +171,4 @@ If you read only five, read 01, 40, 71, 100 and 125.
 | [192](192-attacking-quic-quotas-and-the-report.md) | Attacking QUIC, the quotas and the report |
 | [195](195-links-that-bear-loss.md) | Links that bear loss |
 | [198](198-an-inbox-for-each-link.md) | An inbox for each link |
+| [199](199-what-a-round-can-take.md) | What a round can take |
