@@ -59,4 +59,6 @@ An unanswered request was repeated in full every 300 ms. Once a peer took longer
 Waiting longer after each repeat would also slow the recovery from a loss. Instead a repeat now asks for only the first 16 sheets, and the answer to those starts the rest.
 A lost request for more than that costs one more round trip.
 
-We have not yet measured the same round with this change. The operators must in any case fetch and check six quotas of every such party.
+With that change the 64 parties cost 10 to 13 s, in two runs. The comparison is rough: this was an unoptimised build, the load was about 125 where it had been 140 to 200, and the
+new capacity gives each party 7% fewer bids. A worker used 9 to 12 s of processor time in that wait, so what is left is work: some 70,000 sheets are fetched, checked and stored after the close.
+That is not mended, and is [a limit](../docs/limits.md).
