@@ -27,7 +27,7 @@ library's unbounded queue holds only one turn's packets. The inbox gives out sin
 The accounting of wakes is deleted, and so is the table of tickets. A stranger's packet no longer reaches the library, and gets no answer.
 
 ## Figures
-These are from loopback, on a machine with several times more work than cores. They show no more than that the cost is similar. Nothing was measured at 60 ms or with injected loss.
+These are from loopback, on a machine with several times more work than cores. They show no more than that the cost is similar.
 
 | | before | after |
 | --- | --- | --- |
@@ -38,6 +38,9 @@ These are from loopback, on a machine with several times more work than cores. T
 
 Our first version copied each packet into the inbox separately, and was about a fifth slower than before. The flood was measured with that one. Copying a run of packets at once
 won most of that back. Turns that were four times as long gained nothing.
+
+We also ran `lane` with 400 auctions [in namespaces](187-loss-on-one-machine.md), 60 ms apart, with 1% lost and two operators dead. The build was of the debug profile, and the load
+was about 100 on 32 cores. The two rounds took 2.3 and 1.6 s from the close to a result. The old transport was not run beside it, so that shows only that there is no cliff.
 
 ## Memory
 This is a count from the code, in windows, of what one connection can hold at the worst. We did not build a peer that reaches it.
