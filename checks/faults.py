@@ -46,6 +46,8 @@ class Schedule:
     outage: bool = False
     bids: int = 200
     flooded: bool = False
+    # The last 30 s of a window of 60 s are played at their real pace, and not ten times as fast.
+    real_pace: bool = False
     # The rounds whose rush the faults surely break, as in 0,1.
     must_move: str = ""
     # The rounds that must go on with an earlier round's stock of products.
@@ -129,12 +131,14 @@ SCHEDULES = [
     Schedule("far-partitioned", "lane", 2, "partition:1,4,6@-5+10", FAR, many_faulty=True, outage=True, must_move="0"),
     Schedule("far-split-midway", "capacity", 1, "lie:2 partition:0,2,5@2.5+4", FAR, many_faulty=True, outage=True),
     Schedule("far-long-rush", "lane", 1, "lie:5 kill:leader@0", FAR, window_s=60),
+    Schedule("far-real-pace", "lane", 1, "lie:5 kill:leader@0", FAR, window_s=60, real_pace=True),
     Schedule("far-state", "budget", 4, "lie:4 wipe:6@0.8+1 kill:6@16.5+1 wipe:6@31+1", f"{FAR} --workers 2"),
     Schedule("far-stock", "lane", 6, "lie:6 kill:1@result0+1 kill:2@15.8+1 wipe:3@result2+1 kill:all@result3+1 rollback:4@60.8+1",
              FAR, many_faulty=True, must_inherit="1,2,3,5"),
     # Seven rounds see every kind of flood. With two flooding, each of the other five is needed.
     Schedule("far-overload", "lane", 7, "overload:2 overload:5", FAR),
-    Schedule("far-two-faced-and-replaced", "lane", 3, "two-faced:4 wipe:2@-13+1 revive:2@-1+4 wipe:2.0@15.4+1 revive:2.0@29+4", FAR),
+    # The last successor is back only after the third close, and needs a fourth round in which to give receipts.
+    Schedule("far-two-faced-and-replaced", "lane", 4, "two-faced:4 wipe:2@-13+1 revive:2@-1+4 wipe:2.0@15.4+1 revive:2.0@29+4", FAR),
     Schedule("far-false-outages-and-pause", "lane", 2, "false-outage:1 false-outage:4 pause:0.1@-4+6", f"{FAR} --workers 2",
              many_faulty=True),
     # Between machines links are on QUIC, where a process that dies leaves its peers' packets unanswered.
@@ -142,6 +146,7 @@ SCHEDULES = [
     Schedule("quic-pauses", "capacity", 2, "pause:0@-0.6+12 isolate:5@0.2+3", "--quic --workers 2"),
     Schedule("quic-all-killed", "budget", 3, "kill:all@-0.4+3", "--quic", many_faulty=True, outage=True),
     Schedule("quic-far-rush", "lane", 2, "lie:5 kill:leader@0+3", f"{FAR} --quic", window_s=60),
+    Schedule("quic-far-real-pace", "lane", 1, "lie:5 wipe:2@-3+1", f"{FAR} --quic", window_s=60, real_pace=True),
     Schedule("quic-far-stock", "lane", 4, "two-faced:6 kill:2@0.6+1 wipe:3@result1+1 kill:all@result2+1", f"{FAR} --quic",
              many_faulty=True),
 ]
@@ -162,6 +167,8 @@ def write_workload(schedule, folder, small):
     options = f"--rule {rule} --rounds {schedule.rounds} --equivocate 0.0005 --seed {seed} "
     options += SMALL if small else f"--bids {schedule.bids}"
     subprocess.run([sys.executable, ROOT / "acceptance/generate.py", folder, *options.split()], check=True)
+    if schedule.real_pace:
+        subprocess.run([sys.executable, ROOT / "acceptance/realtime.py", folder], check=True)
     moments = [moment for _, _, *times in schedule.parsed() for moment in times if moment is not None]
     plant(folder, schedule.window_s or WINDOW_S, moments, seed)
     if schedule.flooded:

@@ -169,6 +169,7 @@ If you read only five, read 01, 40, 71, 100 and 125.
 | [190](190-an-attack-on-the-log-and-the-close.md) | An independent attack on the log and the close |
 | [191](191-attacking-the-stock-and-the-masks.md) | Attacking the stock and the masks |
 | [192](192-attacking-quic-quotas-and-the-report.md) | Attacking QUIC, the quotas and the report |
+| [194](194-an-independent-check-under-faults.md) | An independent check under faults |
 | [195](195-links-that-bear-loss.md) | Links that bear loss |
 | [198](198-an-inbox-for-each-link.md) | An inbox for each link |
 | [199](199-what-a-round-can-take.md) | What a round can take |

@@ -1,0 +1,48 @@
+# An independent check under faults
+
+## The problem
+Much had changed since 931b3e5: generations of folders, the stock, a close for each shard, the circuits' hash, the bounds on floods, and QUIC. Several
+fault tests had changed with it. An independent check held recorded runs against [the promises](../checks/PROMISES.md), and judged those tests.
+
+No schedule ran QUIC, a flood, or a rush at its real pace. We added schedules for each, and `bulkhead-lab run --quic`, which has the nodes listen on 127.0.0.2.
+
+## What ran
+Every run used release binaries of 24b9e2b, with 400,000 bids a round, and ended with `bulkhead audit` and all 24 rules of `history.py`. That commit has no
+`--quic`, so the `quic-` schedules used a copy of `bulkhead-lab` with that one address changed. The option itself was tried on a small run of a debug build.
+**The machine had a load of 100 to 310 on 32 cores**, so no wait here means much.
+
+| verdict | schedules |
+| --- | --- |
+| all 24 rules held | `killed-after-results`, `shards-partitioned`, `power-cut-and-wipe`, `far-long-rush`, `far-partitioned`, `far-all-killed`, `far-blackout`, `far-false-outages-and-pause`, `quic-all-killed`, `quic-far-stock` |
+| only `timely` was broken | `replaced-reboot`, `one-shard-paused`, `far-stock`, `far-state`, `far-stalled-twice`, `far-overload`, `quic-kills`, `quic-pauses`, `quic-far-rush` |
+| the schedule was wrong | `far-two-faced-and-replaced`, see below |
+
+No run lost a saved bid, gave a wrong result or two results, or named an honest party.
+
+**Bids were late in large numbers.** These schedules play a rush 10 or 40 times too fast, and up to about half of a round's sheets missed the close. Their senders were told so.
+In the examples that the checker printed, the clients themselves sent 1.3 to 2.9 s after a sheet was due. So the runs say nothing for `timely`. Some in the first row had as many
+late sheets, which `timely` excuses in a schedule with more than two faulty operators.
+
+At its real pace, `far-real-pace` kept all 24 rules, `timely` among them, with a liar and the leader killed at the close: 275 of 22,581 sheets were late, all due in the last second.
+
+## What failed
+- **`far-overload` was far slower than the promise of 2 s.** Round 0 was published 6 s after its close, and round 1 after 35 s. Later windows then opened late, and four closes moved although five
+  operators were sound. In round 1 the cheaters announce hundreds of true restarts and send stale blocks. With a tenth of the auctions, three rounds took 2.8, 6.0 and 4.4 s.
+  The motions that list the auctions took 68 s and 38 s under the flood. We could not tell the flood's share in this from the machine's. It needs a run on a quiet one.
+- **Our new `far-two-faced-and-replaced` broke `replaced_stays_replaced`**: a successor gave no receipt. It had been started 3.5 s after the last close, and served its shard 1.3 s later, when no window with bids
+  was open. The schedule now has a fourth round, with the same faults and seed. It then broke only `timely`.
+- The machine's disk filled up twice. That ended a first run each of `replaced-reboot` and `quic-far-rush`, whose nodes stopped with "No space left on device", and kept two others from starting. We ran those again.
+
+## The changed tests
+| change | verdict |
+| --- | --- |
+| 64154e4, sheets that straddle the close | Stricter. The old run keeps its limits on hops and fetches. A staged one asks for four late sheets and no refusal, where the old asked for one late sheet |
+| 07950db, the pause in `idle.rs` | As strict. It restores the log test's first times. The planted bug `rest-through-trouble` fails its sibling |
+| e4f2ea5, a late frame's serial | Stricter. The old test stays, and the new one fails under `frame-of-other-circuits` |
+| e1d6fb7, floods as an example | As strict: the same kinds, hops and limit. CI runs only the first kind, as before. We too ran only that one |
+| 6bd1ace, a replaced node's status | As strict, by reading. The checker can no longer take the old process for its successor, and cheaters and bidders reach it as before |
+| fb76279, cheaters who side with an honest report | Stricter in one way, since `unconfirmed-report` now fails. **Weaker in another**: no cheater kept up a far proposal beside honest ones. `proposals_of_a_far_close_neither_block_a_move_nor_get_into_it` does that again, and passes |
+| f4042da, the two-faced cheater | It does all that it did, and more. But it could copy a fellow cheater's false vote, send that to everyone, and still claim two results. It now copies only true votes |
+
+## Not covered
+No run lost packets on purpose, moved to other circuits, or used the changes to QUIC that came after 24b9e2b. Most of the older schedules were not run again.
