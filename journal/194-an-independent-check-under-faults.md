@@ -24,6 +24,7 @@ In the examples that the checker printed, the clients themselves sent 1.3 to 2.9
 late sheets, which `timely` excuses in a schedule with more than two faulty operators.
 
 At its real pace, `far-real-pace` kept all 24 rules, `timely` among them, with a liar and the leader killed at the close: 275 of 22,581 sheets were late, all due in the last second.
+So did `quic-far-real-pace`, with a liar and a disk lost 3 s before the close: 129 of 22,767 were late. Each is one round.
 
 ## What failed
 - **`far-overload` was far slower than the promise of 2 s.** Round 0 was published 6 s after its close, and round 1 after 35 s. Later windows then opened late, and four closes moved although five
