@@ -73,3 +73,84 @@ fn six_operators_go_on_after_a_power_cut_even_without_a_grace_period() {
     bench.wait(200);
     assert!(agreed_without(&mut bench, 4..SIGNERS).contains(&bench.id(&sheet)));
 }
+
+/// Lets a few ticks pass on a network that delivers only the messages that `passes`.
+fn wait_losing(bench: &mut Bench, passes: impl Fn(usize, usize, &Message) -> bool) {
+    for _ in 0..20 {
+        for operator in 0..7 {
+            bench.nodes[operator].intake.tick(&bench.ledger);
+            bench.drive(operator);
+        }
+        while let Some((from, to, message)) = bench.in_flight.pop() {
+            if passes(from.index(), to.index(), &message) {
+                bench.nodes[to.index()].intake.receive(from, message, &bench.ledger, &mut bench.random);
+                bench.drive(to.index());
+            }
+        }
+        assert!(bench.nodes.iter().filter(|node| node.intake.is_recovering()).count() <= 2);
+    }
+}
+
+/// Nobody cheats, there is no grace period, and at most two operators are ever recovering at once. While one signer
+/// recovers, the others lose the sheet in turn. Each tells it so and catches up, and is not heard from again.
+fn lose_disks_in_turn(start: Start) {
+    let mut bench = Bench::new(0);
+    let sheet = bench.sheet(0, 1);
+    bench.submit(&sheet, 0..SIGNERS);
+    assert!(bench.is_saved(&sheet));
+    for victim in 0..3 {
+        let holders = victim + 1..SIGNERS;
+        let passes = |from: usize, to: usize, message: &Message| {
+            let is_empty_report = matches!(message, Message::Report(report) if report.recovering);
+            to != victim || !holders.contains(&from) || is_empty_report
+        };
+        bench.restart(victim, 0, start);
+        wait_losing(&mut bench, passes);
+        for holder in holders.clone() {
+            bench.restart(holder, 0, start);
+            // The holder answers the victim, and only then hears from the others.
+            wait_losing(&mut bench, |from, to, message| {
+                passes(from, to, message) && (to != holder || from == victim)
+            });
+            wait_losing(&mut bench, passes);
+            assert!(!bench.nodes[holder].intake.is_recovering());
+        }
+        bench.wait(20);
+        assert!(!bench.nodes[victim].intake.is_recovering());
+    }
+    assert!(agreed_without(&mut bench, 3..SIGNERS).contains(&bench.id(&sheet)), "the saved sheet is lost");
+}
+
+#[test]
+fn reports_from_peers_that_were_on_empty_disks_in_turn_lose_no_saved_sheet() {
+    lose_disks_in_turn(Start::Rebuilding);
+}
+
+#[test]
+fn reports_from_peers_that_were_on_old_copies_in_turn_lose_no_saved_sheet() {
+    lose_disks_in_turn(RESTARTED);
+}
+
+/// Operators 0 and 1 cheat. They show their seal's book to 2, 3 and 4 alone, and fall silent once it is in the log.
+#[test]
+fn a_sealed_book_outlives_a_move_of_all_its_honest_holders() {
+    let mut bench = Bench::new(0);
+    let sheet = bench.sheet(0, 1);
+    connect(&mut bench, 5..7, false);
+    bench.log_takes_from = vec![0];
+    bench.submit(&sheet, [0]);
+    bench.close(0..5);
+    bench.wait(10);
+    assert!(bench.ledger.seals(SHARD).iter().any(|seal| seal.signer == OperatorId(0)));
+
+    connect(&mut bench, 0..2, false);
+    for holder in 2..5 {
+        let journal = bench.nodes[holder].disk.clone();
+        bench.restart(holder, 0, Start::Rebuilding);
+        bench.nodes[holder].intake.inherit(&[journal], Some(Duration::ZERO), &bench.ledger);
+    }
+    connect(&mut bench, 5..7, true);
+    bench.log_takes_from = (2..7).collect();
+    bench.close(2..7);
+    assert!(bench.agreed().contains(&bench.id(&sheet)));
+}
