@@ -9,6 +9,7 @@
 #   machines.sh stop N                        on operator N's machine; prints what the operator cost
 #
 # FAULT is the same on all seven: healthy, dead, slow, lying or stalled. The script knows whose part it is.
+# Play `stalled` for one round only (--rounds 1): each close stalls another leader for good, and a second is one fault too many.
 # BINARIES and EXAMPLES name another commit's folders. MBIT is what an operator can send (1000). Every bid that was due
 # MARGIN_MS before the close must be saved (250; give 1000 with loss, or under 1 Gbit/s).
 set -euo pipefail
@@ -108,10 +109,10 @@ stop() {
         sleep 0.5
     done
     rm "$list"
-    grep -h 'cheated: stalled' "$out/control-$1.log" || true
+    grep -h 'cheated: stalled' "$out/control-$1.log" 2>/dev/null || true
 }
 
 case ${1:-} in
     prepare | workload | start | play | stop) "$@" ;;
-    *) sed -n '2,13s/^# \?//p' "$0" >&2 && exit 2 ;;
+    *) sed -n '2,14s/^# \?//p' "$0" >&2 && exit 2 ;;
 esac

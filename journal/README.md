@@ -175,3 +175,4 @@ If you read only five, read 01, 40, 71, 100 and 125.
 | [199](199-what-a-round-can-take.md) | What a round can take |
 | [201](201-one-word-one-meaning.md) | One word, one meaning |
 | [202](202-the-cost-of-a-cold-build.md) | The cost of a cold build |
+| [203](203-reports-that-went-stale.md) | Reports that went stale |

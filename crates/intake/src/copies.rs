@@ -224,6 +224,16 @@ impl Copies {
         self.books.insert(book, Copy { claimed: ids.len(), ids, logged: true, ..Copy::default() });
     }
 
+    /// Takes the lists of the sealed books that an earlier life had, and whose sheets are already in our store.
+    pub fn inherit_sealed(&mut self, earlier: Self) {
+        for (book, copy) in earlier.books {
+            let is_known = self.books.get(&book).is_some_and(|ours| ours.logged);
+            if copy.logged && !is_known {
+                self.found(book, copy.ids);
+            }
+        }
+    }
+
     /// Whether the peer may be sent this much more in this tick.
     fn may_serve(&mut self, peer: OperatorId, bytes: u64) -> bool {
         let served_bytes = &mut self.peers.entry(peer).or_default().served_bytes;

@@ -39,6 +39,8 @@ pub enum Message {
     /// "I have restarted, and this is my new life."
     WantReport {
         life: Life,
+        /// The asker's own count of ticks, which the answer repeats.
+        tick: u64,
     },
     Report(Report),
     Heartbeat(Heartbeat),
@@ -48,6 +50,8 @@ pub enum Message {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
     pub your_life: Life,
+    /// When, by the asker's ticks, it put the question that this answers.
+    pub asked_tick: u64,
     pub my_life: Life,
     pub my_sheets: u32,
     /// The sender lost its own disk and has not caught up, so its book may lack anything.
@@ -56,6 +60,13 @@ pub struct Report {
     pub recovering: bool,
     /// How long the sender last saw the asker's previous book to be.
     pub your_sheets: u32,
+}
+
+impl Report {
+    /// Whether the book may lack a sheet that its author has given a receipt for.
+    pub(crate) fn is_behind(&self) -> bool {
+        self.rebuilding || self.recovering
+    }
 }
 
 /// A sheet's *place* is its position among the journal's sheets.

@@ -10,6 +10,11 @@
 //! peers that have caught up would rule that out, but after a power cut there are none. So if our five include one
 //! that is still recovering, we give the sixth a moment, and then go on.
 //!
+//! "At once" needs care, since a report is out of date by the time that it arrives. Peers that lose their disks in
+//! turn could each tell us that they have nothing, and then catch up unheard. So we keep asking those that are behind,
+//! and count their reports together only if there was one moment at which they were all behind: after each had first
+//! said so, and before we put the question that each has last answered. This is the double collect of atomic snapshots.
+//!
 //! Nothing in those books is left out for being over a quota, unless it is known not to be saved. That is known
 //! once all six peers have reported: two of the four are honest, so a saved sheet is in two books at least.
 //!
@@ -24,7 +29,6 @@ use std::{collections::BTreeMap, time::Duration};
 /// We wait this long for the last peer: if a party is over its quota, since that report lets us drop sheets, and
 /// if some of the other reports may come from old disks.
 const LAST_PEER_TICKS: u64 = 10;
-const AFTER_GRACE: &str = "intake-after-grace";
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Start {
@@ -39,18 +43,61 @@ pub enum Start {
 
 pub(crate) struct Recovery {
     start: Start,
-    reports: BTreeMap<OperatorId, Report>,
+    heard: BTreeMap<OperatorId, Heard>,
     /// The tick at which the latest of those peers first reported.
     last_newcomer_tick: u64,
 }
 
+/// A peer's latest report.
+struct Heard {
+    report: Report,
+    /// The tick at which we first had a report from the same life of that peer.
+    first_tick: u64,
+}
+
+impl Heard {
+    /// Whether the report was true at the end of our tick `moment`. One from a peer that has caught up stays true.
+    /// A peer that is behind has been so for all of its life, since none falls behind without a restart.
+    fn is_true_at(&self, moment: u64) -> bool {
+        !self.report.is_behind() || (self.first_tick <= moment && moment < self.report.asked_tick)
+    }
+}
+
+/// A report whose book we have copied in full, with the sheets that it covers.
+struct ReportedBook<'a> {
+    heard: &'a Heard,
+    places: &'a [u32],
+}
+
+/// Why a worker has heard enough to end its recovery.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Grounds {
+    /// The log has fixed the shard, so our own book no longer matters.
+    Seals,
+    Quorum,
+    /// Everybody has told us all that they have, so waiting could bring nothing more.
+    Everyone,
+    GracePeriod,
+}
+
+impl Grounds {
+    fn path(self) -> &'static str {
+        match self {
+            Self::Seals => "intake-from-seals",
+            Self::Quorum => "intake-from-quorum",
+            Self::Everyone => "intake-from-everyone",
+            Self::GracePeriod => "intake-after-grace",
+        }
+    }
+}
+
 impl Recovery {
     pub fn after(start: Start) -> Option<Self> {
-        (start != Start::Fresh).then(|| Self { start, reports: BTreeMap::new(), last_newcomer_tick: 0 })
+        (start != Start::Fresh).then(|| Self { start, heard: BTreeMap::new(), last_newcomer_tick: 0 })
     }
 
     pub fn peers_heard(&self) -> usize {
-        self.reports.len()
+        self.heard.len()
     }
 }
 
@@ -81,27 +128,33 @@ impl Intake {
                     self.book.push(ours, self.store.at(ours));
                 }
             }
+            // We may be the last honest holder of a book that is sealed in the log.
+            self.copies.inherit_sealed(earlier.copies);
         }
         self.advance(ledger);
     }
 
     pub(crate) fn ask_for_reports(&mut self, ledger: &Ledger) {
         let Some(recovery) = &self.recovery else { return };
-        let is_silent = |peer: &OperatorId| {
+        let is_wanted = |peer: &OperatorId| {
             let life = self.book_of(*peer, ledger).life;
-            recovery.reports.get(peer).is_none_or(|report| report.rebuilding || report.my_life != life)
+            recovery
+                .heard
+                .get(peer)
+                .is_none_or(|heard| heard.report.is_behind() || heard.report.my_life != life)
         };
-        for peer in self.peers(ledger).filter(is_silent).collect::<Vec<_>>() {
-            self.send(peer, Message::WantReport { life: self.seat.life });
+        for peer in self.peers(ledger).filter(is_wanted).collect::<Vec<_>>() {
+            self.send(peer, Message::WantReport { life: self.seat.life, tick: self.ticks });
         }
     }
 
     /// Answers only once the log has shown us the asker's new life, which all our later receipts then show.
-    pub(crate) fn serve_report(&mut self, to: OperatorId, life: Life, ledger: &Ledger) {
+    pub(crate) fn serve_report(&mut self, to: OperatorId, life: Life, asked_tick: u64, ledger: &Ledger) {
         let book = self.book_of(to, ledger);
         if book.life == life {
             let report = Report {
                 your_life: life,
+                asked_tick,
                 my_life: self.seat.life,
                 my_sheets: self.book.len() as u32,
                 rebuilding: self
@@ -117,14 +170,20 @@ impl Intake {
 
     pub(crate) fn take_report(&mut self, from: OperatorId, report: Report, ledger: &Ledger) {
         let book = self.book_of(from, ledger);
-        if let Some(recovery) = &mut self.recovery
-            && (report.your_life, report.my_life) == (self.seat.life, book.life)
-        {
-            if recovery.reports.insert(from, report).is_none() {
-                recovery.last_newcomer_tick = self.ticks;
-            }
-            self.copies.expect(book, report.my_sheets);
+        let Some(recovery) = &mut self.recovery else { return };
+        if report.your_life != self.seat.life || report.my_life != book.life {
+            return;
         }
+        let mut first_tick = self.ticks;
+        match recovery.heard.get(&from) {
+            None => recovery.last_newcomer_tick = self.ticks,
+            Some(earlier) if earlier.report.my_life != report.my_life => {}
+            // The network has reordered two answers.
+            Some(earlier) if earlier.report.asked_tick > report.asked_tick => return,
+            Some(earlier) => first_tick = earlier.first_tick,
+        }
+        recovery.heard.insert(from, Heard { report, first_tick });
+        self.copies.expect(book, report.my_sheets);
     }
 
     pub(crate) fn finish_recovery(&mut self, ledger: &Ledger) {
@@ -132,19 +191,19 @@ impl Intake {
         if self.sealed_books(ledger).is_none() {
             return;
         }
-        let Some(path) = self.grounds_to_go_on(recovery, ledger) else { return };
         let reported = self.reported_books(recovery);
-        let whole_books = reported.iter().filter(|(report, _)| !report.rebuilding).count();
+        let Some((grounds, counted)) = self.find_snapshot(recovery, &reported, ledger) else { return };
+        let whole_books = counted.iter().filter(|report| !report.rebuilding).count();
         let has_heard_everyone = whole_books + 1 == ledger.roster().committee().size();
         let mut books_with = vec![0u8; self.store.sheets().len()];
-        for &place in reported.iter().flat_map(|(_, places)| *places) {
+        for &place in reported.iter().flat_map(|book| book.places) {
             books_with[place as usize] = books_with[place as usize].saturating_add(1);
         }
         let may_wait = self.ticks < LAST_PEER_TICKS && !has_heard_everyone && !self.is_fixed(ledger);
         if may_wait && self.would_overrun_a_quota(&books_with, ledger) {
             return;
         }
-        tracing::info!(path, shard = %self.seat.shard, "recovered a shard's intake");
+        tracing::info!(path = grounds.path(), shard = %self.seat.shard, "recovered a shard's intake");
 
         let books_if_saved = if has_heard_everyone { 2 } else { 1 };
         for &place in self.copies.all().flat_map(|copy| &copy.places) {
@@ -159,24 +218,43 @@ impl Intake {
         }
         // A disk that is known to be current needs no waiting, and is no risk.
         let is_current = recovery.start == Start::Restarted { grace: Some(Duration::ZERO) };
-        self.took_grace = path == AFTER_GRACE && !is_current;
+        self.took_grace = grounds == Grounds::GracePeriod && !is_current;
         self.stalled_ticks = 0;
         self.copies.journal(&mut self.next_commit);
         self.next_commit.effects.push(Effect::Recovered);
         self.recovery = None;
     }
 
-    /// The reports whose books we have copied in full, each with the sheets that it covers.
-    fn reported_books<'a>(&'a self, recovery: &'a Recovery) -> Vec<(&'a Report, &'a [u32])> {
+    fn reported_books<'a>(&'a self, recovery: &'a Recovery) -> Vec<ReportedBook<'a>> {
         let mut books = Vec::new();
-        for (&author, report) in &recovery.reports {
-            if let Some(copy) = self.copies.get(BookName { author, life: report.my_life })
-                && copy.holds(report.my_sheets)
+        for (&author, heard) in &recovery.heard {
+            let Report { my_life, my_sheets, .. } = heard.report;
+            if let Some(copy) = self.copies.get(BookName { author, life: my_life })
+                && copy.holds(my_sheets)
             {
-                books.push((report, &copy.places[..report.my_sheets as usize]));
+                books.push(ReportedBook { heard, places: &copy.places[..my_sheets as usize] });
             }
         }
         books
+    }
+
+    /// Looks for reports that were all true at one moment, and that together are enough to go on.
+    fn find_snapshot(
+        &self,
+        recovery: &Recovery,
+        reported: &[ReportedBook],
+        ledger: &Ledger,
+    ) -> Option<(Grounds, Vec<Report>)> {
+        // If some reports share a moment, the one at which the last of them was first heard is such a moment.
+        let first_ticks = reported.iter().map(|book| book.heard.first_tick);
+        for moment in first_ticks.chain([self.ticks]) {
+            let true_then = reported.iter().filter(|book| book.heard.is_true_at(moment));
+            let reports: Vec<Report> = true_then.map(|book| book.heard.report).collect();
+            if let Some(grounds) = self.grounds_to_go_on(recovery, &reports, ledger) {
+                return Some((grounds, reports));
+            }
+        }
+        None
     }
 
     /// Whether some party would be over its quota if we took every sheet that is in any reported book.
@@ -194,13 +272,11 @@ impl Intake {
         false
     }
 
-    /// Why we have heard enough, if we have.
-    fn grounds_to_go_on(&self, recovery: &Recovery, ledger: &Ledger) -> Option<&'static str> {
+    fn grounds_to_go_on(&self, recovery: &Recovery, reports: &[Report], ledger: &Ledger) -> Option<Grounds> {
         let committee = ledger.roster().committee();
-        let copied = self.reported_books(recovery);
-        let whole = copied.iter().filter(|(report, _)| !report.rebuilding).count();
-        let has_heard_everyone = copied.len() + 1 == committee.size();
-        let is_in_doubt = copied.iter().any(|(report, _)| report.recovering && !report.rebuilding);
+        let whole = reports.iter().filter(|report| !report.rebuilding).count();
+        let has_heard_everyone = reports.len() + 1 == committee.size();
+        let is_in_doubt = reports.iter().any(|report| report.recovering && !report.rebuilding);
         let has_waited = self.ticks >= recovery.last_newcomer_tick + LAST_PEER_TICKS;
         let awaits_last_peer = is_in_doubt && !has_heard_everyone && !has_waited;
 
@@ -208,18 +284,17 @@ impl Intake {
         let is_grace_over =
             matches!(recovery.start, Start::Restarted { grace: Some(grace) } if waited >= grace);
         // Pages are not signed, so this is hearsay. If one peer's word did, two cheaters could keep us out for good.
-        let knows_more = |report: &&Report| report.your_sheets as usize > self.book.len();
-        let is_disk_old = recovery.reports.values().filter(knows_more).count() >= committee.witnesses();
+        let knows_more = |heard: &&Heard| heard.report.your_sheets as usize > self.book.len();
+        let is_disk_old = recovery.heard.values().filter(knows_more).count() >= committee.witnesses();
 
         if self.is_fixed(ledger) {
-            Some("intake-from-seals")
+            Some(Grounds::Seals)
         } else if whole >= committee.quorum() && !awaits_last_peer {
-            Some("intake-from-quorum")
+            Some(Grounds::Quorum)
         } else if has_heard_everyone {
-            // Everybody has told us all that they have, so waiting could bring nothing more.
-            Some("intake-from-everyone")
+            Some(Grounds::Everyone)
         } else if is_grace_over && !is_disk_old && whole + 1 >= committee.quorum() {
-            Some(AFTER_GRACE)
+            Some(Grounds::GracePeriod)
         } else {
             None
         }

@@ -407,6 +407,7 @@ fn two_cheaters_cannot_deny_a_current_disk_its_grace() {
     bench.restart(0, usize::MAX, Start::Restarted { grace: Some(10 * timing::INTAKE_TICK) });
     let slander = Report {
         your_life: 1,
+        asked_tick: 0,
         my_life: 0,
         my_sheets: u32::MAX,
         rebuilding: false,

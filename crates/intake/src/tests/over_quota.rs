@@ -19,8 +19,15 @@ fn report_full_book(bench: &mut Bench, cheater: u8, to: usize) {
     let ids: Vec<_> = sheets.iter().map(|sheet| bench.id(sheet)).collect();
     let book = BookName { author: OperatorId(cheater), life: 0 };
     let my_sheets = ids.len() as u32;
-    let report =
-        Report { your_life, my_life: 0, my_sheets, rebuilding: false, recovering: false, your_sheets: 0 };
+    let report = Report {
+        your_life,
+        asked_tick: 0,
+        my_life: 0,
+        my_sheets,
+        rebuilding: false,
+        recovering: false,
+        your_sheets: 0,
+    };
     let page = Message::Page { book, start: 0, ids, sheets: my_sheets };
     for message in [page, Message::Sheets(sheets), Message::Report(report)] {
         bench.nodes[to].intake.receive(book.author, message, &bench.ledger, &mut bench.random);

@@ -67,7 +67,7 @@ fn burst<T: Clone>(messages: Vec<T>) -> impl Iterator<Item = T> {
 fn notes(insider: &Insider, shard: Shard, peer: OperatorId) -> Option<Vec<Note>> {
     let (ledger, scope) = (insider.ledger.as_ref()?, Scope::of(shard));
     let page = Intake::WantPage { book: BookName { author: peer, life: ledger.life(scope, peer) }, start: 0 };
-    let report = Intake::WantReport { life: ledger.life(scope, insider.me) };
+    let report = Intake::WantReport { life: ledger.life(scope, insider.me), tick: 0 };
     let piece = Note::WantPiece(Window::first(shard.window.deployment), 0);
     Some(vec![Note::Intake(shard.window, page), Note::Intake(shard.window, report), piece])
 }

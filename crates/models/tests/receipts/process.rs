@@ -209,11 +209,15 @@ impl Driver {
                 self.ledger = view.ledger();
                 self.intake.ledger_changed(&self.ledger);
             }
-            Input::AskedForReport(peer, life) => self.receive(*peer, Message::WantReport { life: *life }),
+            Input::AskedForReport(peer, life) => {
+                self.receive(*peer, Message::WantReport { life: *life, tick: 0 })
+            }
             Input::Hears(peer, testimony) => {
                 self.recovery.heard[peer.index()] = Some(*testimony);
                 let report = Report {
                     your_life: self.life,
+                    // Every report passes for a fresh one, which is the worst case.
+                    asked_tick: u64::MAX,
                     my_life: testimony.life,
                     my_sheets: testimony.has_sheet.into(),
                     rebuilding: testimony.is_rebuilding,

@@ -155,7 +155,7 @@ pub fn for_notes(insider: &Insider, seen: &Seen, aim: Aim) -> Option<Vec<Bytes>>
         }
         3 => note(Intake::Sheets(seen.sheets.iter().rev().cycle().take(SHEETS_KEPT).cloned().collect())),
         4 => seen.sealed.iter().chain(&seen.heartbeat).next()?.clone(),
-        5 => note(Intake::WantReport { life: ours.life }),
+        5 => note(Intake::WantReport { life: ours.life, tick: 0 }),
         _ => Message::Note(Note::WantPiece(Window::first(shard.window.deployment), 0)),
     };
     // Beside each kind goes a book of sheets that nobody will ever get, which the peer keeps looking for.
