@@ -6,6 +6,19 @@ import math
 import statistics
 
 OURS, OTHERS = "#0b6bcb", "#8b949e"
+MACHINES = [
+    ("Bulkhead, two operators lying", "bulkhead", "no-loss-lying"),
+    ("Bulkhead, two dead", "bulkhead", "no-loss-dead"),
+    ("Bulkhead, two slow", "bulkhead", "no-loss-slow"),
+    ("Bulkhead, a stalled leader and one dead", "bulkhead", "no-loss-stalled"),
+    ("Bulkhead, 0.1% of packets lost, two lying", "bulkhead", "loss-0.1-lying"),
+    ("Bulkhead, 0.1% lost, two dead", "bulkhead", "loss-0.1-dead"),
+    ("on TCP (931b3e5), 0.1% lost, two dead", "931b3e5", "loss-0.1-dead"),
+    ("Bulkhead, 1% lost, two lying", "bulkhead", "loss-1-lying"),
+    ("Bulkhead, 1% lost, two dead", "bulkhead", "loss-1-dead"),
+    ("Bulkhead, 100 Mbit/s, two lying", "bulkhead", "100-mbit-lying"),
+    ("Bulkhead, 100 Mbit/s, two dead", "bulkhead", "100-mbit-dead"),
+]
 APART = [
     ("Bulkhead, two operators dead", "bulkhead", "60ms-dead"),
     ("Bulkhead, two slow", "bulkhead", "60ms-slow"),
@@ -68,11 +81,13 @@ def panel(top, title, cases, runs):
     return shapes, bottom + 2 * ROW
 
 
-def draw(runs):
-    title = "From the close to a verified result (p99): 2,000 auctions, 400,000 bids, 60 ms apart at 1 Gbit/s"
-    apart, top = panel(24, title, APART, runs)
+def draw(machines, runs):
+    """`machines` has the rounds on separate machines, and `runs` those on one."""
+    title = "From the close to a verified result (p99): 2,000 auctions, 400,000 bids, eight machines 60 ms apart"
+    separate, top = panel(24, title, MACHINES, machines)
+    apart, top = panel(top, "The same on one machine, with simulated delay and no loss", APART, runs)
     together, top = panel(top, "The same on one machine, with no delay", TOGETHER, runs)
-    note = "Medians of the same runs: the processor time of all operators together, and the bytes of the one that sent most."
+    note = "Medians of the same rounds, where they were kept: all operators' processor time, and the bytes of the one that sent most."
     footer = text(12, top - ROW / 2, note, 'fill="#57606a"')
     head = f'<svg xmlns="http://www.w3.org/2000/svg" width="{WIDTH}" height="{top}" font-family="sans-serif" font-size="13">'
-    return "\n".join([head, '<rect width="100%" height="100%" fill="white"/>', *apart, *together, footer, "</svg>\n"])
+    return "\n".join([head, '<rect width="100%" height="100%" fill="white"/>', *separate, *apart, *together, footer, "</svg>\n"])

@@ -139,7 +139,7 @@ def main():
         print("\n".join(map(short, lines)))
     else:
         runs = summarise(args.results)
-        args.chart.write_text(chart.draw(runs))
+        args.chart.write_text(chart.draw(summarise(ROOT / "benchmarks" / "machines.jsonl"), runs))
         print(table(runs))
     sys.exit(1 if any("refused" in line for line in lines) else 0)
 
