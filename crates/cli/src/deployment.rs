@@ -31,7 +31,7 @@ pub struct Compilation {
     /// How many shards a round's auctions fall into [default: one for each worker]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
     pub shards: Option<u16>,
-    /// How many batches of one shard are computed side by side [default: 4, or 8 on a slow network]
+    /// How many batches of one shard may be computed side by side [default: 4, or 8 on a slow network]
     #[arg(long, value_name = "N")]
     #[arg(value_parser = clap::value_parser!(u8).range(1..=i64::from(Shape::LARGEST.streams())))]
     pub streams: Option<u8>,
@@ -88,7 +88,8 @@ impl Compilation {
         let most_bids = rule.engine.most_bids_within(Budget { memory_bytes: budget_bytes, time });
         let batch_bytes = budget_bytes.min(bulkhead_deployment::BATCH_BYTES_MAX);
         let program = bulkhead_deployment::describe(name, &rule.source, &rule.engine, shards, shape);
-        let program = Program { max_auction_bids: Some(most_bids), batch_bytes, ..program };
+        let stream_bids_min = bulkhead_deployment::STREAM_BIDS_MIN;
+        let program = Program { max_auction_bids: Some(most_bids), batch_bytes, stream_bids_min, ..program };
         let capacity = sizing::capacity(&program, &rule.engine, memory_bytes, budget_bytes);
         Program { capacity, ..program }
     }

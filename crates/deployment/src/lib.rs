@@ -18,7 +18,7 @@ use bulkhead_protocol::{
 use bulkhead_sharing::Shape;
 use std::{sync::Arc, time::Duration};
 
-pub use bulkhead_engine::BATCH_BYTES_MAX;
+pub use bulkhead_engine::{BATCH_BYTES_MAX, STREAM_BIDS_MIN};
 
 /// Names this release's circuits. It is the hash of all that a worker is built from: see `build.rs`.
 pub const CIRCUITS_HASH: Digest = Digest(*include_bytes!(concat!(env!("OUT_DIR"), "/circuits_hash")));
@@ -55,6 +55,7 @@ pub fn describe(name: &str, source: &str, engine: &Engine, shards: u16, shape: S
             engine.most_bids_within(Budget { memory_bytes: AUCTION_BUDGET_BYTES, time: AUCTION_TIME }),
         ),
         batch_bytes: BATCH_BYTES_MAX,
+        stream_bids_min: 0,
     }
 }
 

@@ -1,6 +1,9 @@
 //! What a stage will cost, and which shape of circuit makes that least.
 
-use crate::{BATCH_BYTES_MAX, Batch, Cleared, Engine, Error, Price, Seat, Shape, price::PENDING_GATE_BYTES};
+use crate::{
+    BATCH_BYTES_MAX, Batch, Cleared, Engine, Error, Price, STREAM_BIDS_MIN, Seat, Shape,
+    price::PENDING_GATE_BYTES,
+};
 use bulkhead_circuit::{Circuit, PENDING_GATES};
 use bulkhead_compiler::{Compiled, Network};
 use bulkhead_language::{
@@ -32,6 +35,8 @@ const OVERLAP: u64 = 2;
 /// One and a half opened bits. A product costs a bit to each peer whenever it is made, and the wide gates that spend
 /// products also open more bits. The price never depends on how many are ready, so no operator's word picks a circuit.
 const PRODUCT_PRICE: u64 = 3 * Shape::OPENED_BIT / 2;
+/// In the choice of streams, a bid counts once for each of these that the program may need for it.
+const BYTES_A_PLAIN_BID: u64 = 1 << 10;
 /// A real round's sizes are not known in advance, so a dry run takes auctions in these proportions.
 const SAMPLE: [usize; 8] = [8, 2, 24, 4, 12, 3, 6, 5];
 /// A dry run has no more bids than this in its mean auction, and no more auctions. The rest is scaled.
@@ -130,6 +135,22 @@ impl Engine {
         if self.shape.is_wide() { WIDE_STREAMS } else { Layout::STANDARD.streams() }
     }
 
+    /// How many of so many `streams` are given auctions, in a round with so many bids in all.
+    ///
+    /// Each stream pays for a whole group of every template in every layer, however few lanes it has. With wide gates
+    /// that would be most of a small round's bytes, so a stream is used only if it gets `stream_bids_min` bids.
+    pub fn busy_streams(&self, streams: u8, stream_bids_min: u32, auctions: usize, bids: usize) -> u8 {
+        let auctions = auctions.max(1) as u64;
+        let mut busy = auctions.min(streams.into());
+        if self.shape.is_wide() && stream_bids_min > 0 {
+            let bids = bids as u64;
+            let weight = (self.bytes_a_bid(bids.div_ceil(auctions)) / BYTES_A_PLAIN_BID).max(1);
+            let filled = bids.saturating_mul(weight) / u64::from(stream_bids_min);
+            busy = busy.min(filled.max(1));
+        }
+        busy as u8
+    }
+
     pub fn has_wide_gates(&self) -> bool {
         self.shape.is_wide()
     }
@@ -185,7 +206,8 @@ impl Engine {
 
     fn deal(&self, auctions: u64, bids_per_input: &[usize]) -> Round {
         let bids = (bids_per_input.iter().copied().max().unwrap_or(0) as u64).div_ceil(auctions);
-        let streams = auctions.min(self.streams().into());
+        let all_bids = bids_per_input.iter().fold(0, |sum: usize, &bids| sum.saturating_add(bids));
+        let streams = self.busy_streams(self.streams(), STREAM_BIDS_MIN, auctions as usize, all_bids).into();
         let auction_bytes = bids.saturating_mul(self.bytes_a_bid(bids)).min(BATCH_BYTES_MAX);
         let batches_a_stream =
             auctions.saturating_mul(auction_bytes).div_ceil(streams * BATCH_BYTES_MAX).max(1);

@@ -45,6 +45,8 @@ use std::sync::{Arc, OnceLock, atomic::AtomicU64};
 
 /// The memory that one batch takes, unless the budget for an auction is smaller.
 pub const BATCH_BYTES_MAX: u64 = 256 << 20;
+/// The fewest bids for which a round takes another stream: see [`Engine::busy_streams`].
+pub const STREAM_BIDS_MIN: u32 = 4_096;
 /// How many products the loops of one batch may spend on wide gates: 16 MiB to each peer, or a few hundred turns.
 const LOOP_PRODUCTS_MAX: u64 = 1 << 27;
 

@@ -5,7 +5,7 @@
 mod loops;
 
 use bulkhead_compiler::{Network, Options, compile};
-use bulkhead_engine::Engine;
+use bulkhead_engine::{Engine, STREAM_BIDS_MIN};
 use bulkhead_primitives::Window;
 use bulkhead_sharing::InTheClear;
 use futures::executor::block_on;
@@ -32,19 +32,26 @@ fn the_estimate_of_memory_is_within_a_factor_of_two() {
         for network in [Network::default(), far] {
             let engine =
                 Engine::new(compile(source, Options { network, ..Options::default() }).unwrap().into());
-            let batch =
-                engine.batch_of(&loops::even_workload(&engine, auctions, bids), Window::first(0)).unwrap();
+            let batch_of = |auctions| {
+                engine.batch_of(&loops::even_workload(&engine, auctions, bids), Window::first(0)).unwrap()
+            };
+
+            // A round with so many auctions for each stream. If it is small, fewer streams share them.
+            let streams = usize::from(engine.streams());
+            let all_auctions = streams * auctions as usize;
+            let inputs = batch_of(auctions).inputs;
+            let bids: Vec<_> = inputs.iter().map(|bids| streams * bids.senders.len()).collect();
+            let busy =
+                engine.busy_streams(engine.streams(), STREAM_BIDS_MIN, all_auctions, bids.iter().sum());
+            let batch = batch_of(all_auctions.div_ceil(busy.into()) as u32);
 
             let before = ALLOCATOR.current_usage();
             ALLOCATOR.reset_peak_usage();
             block_on(engine.clear(&batch, &mut InTheClear::default())).unwrap();
             let allocated = (ALLOCATOR.peak_usage() - before) as u64;
 
-            // A round in which every stream has such a batch.
-            let streams = usize::from(engine.streams());
-            let bids: Vec<_> = batch.inputs.iter().map(|bids| streams * bids.senders.len()).collect();
-            let estimate = engine.estimate(streams * auctions as usize, &bids).remove(0);
-            let estimated = estimate.memory_bytes / streams as u64;
+            let estimate = engine.estimate(all_auctions, &bids).remove(0);
+            let estimated = estimate.memory_bytes / u64::from(busy);
             let name = &engine.interface().name;
             let line =
                 format!("{name}, {auctions} auctions, {bids:?}, {network:?}: {estimated} for {allocated}");

@@ -191,13 +191,13 @@ impl Computation {
     /// Prepares for so many gates in all, evenly over the first `streams`, in place of whatever was wanted before.
     /// Operators need not want the same: each joins in whatever t + 1 others are making.
     pub fn want(&self, usage: &Usage, streams: u8) {
-        self.want_with_spare(usage, &Usage::default(), streams);
+        self.want_with_spare(usage, streams, &Usage::default(), streams);
     }
 
     /// As [`Self::want`]. After that, and until the streams are handed out, it prepares enough for `burst` in all.
-    pub fn want_with_spare(&self, usage: &Usage, burst: &Usage, streams: u8) {
+    pub fn want_with_spare(&self, usage: &Usage, streams: u8, burst: &Usage, burst_streams: u8) {
         let wanted = self.blocks_for(usage, streams);
-        let spare = self.blocks_for(burst, streams);
+        let spare = self.blocks_for(burst, burst_streams);
         self.shared.with_pool(|pool, turn| pool.want(turn, &wanted, &spare));
     }
 

@@ -69,6 +69,7 @@ pub fn ledger_of(committee: Committee, shards: u16) -> Ledger {
         capacity: CAPACITY,
         max_auction_bids: Some(5 * 256),
         batch_bytes: 256 << 20,
+        stream_bids_min: 0,
     });
     let bidder = |party| Bidder { party, key: bidder_key(party).public().clone(), quota: QUOTA };
     let parameters = vec![vec![party(0).to_word()]; AUCTIONS as usize];

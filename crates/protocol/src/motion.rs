@@ -91,6 +91,8 @@ pub struct Program {
     /// The memory that one batch of auctions is meant to take. How a round is cut picks the masks, so this is never
     /// one operator's own setting.
     pub batch_bytes: u64,
+    /// With wide gates, a round takes only as many streams as get so many bids each. Zero spreads any round over all.
+    pub stream_bids_min: u32,
 }
 
 impl Program {

@@ -29,7 +29,12 @@ fn windows(count: u64) -> Usage {
 async fn first_window(cluster: &Cluster, world: &World, operators: u8, stocked: u64) -> Positions {
     cluster.start(0..operators);
     for operator in 0..operators {
-        cluster.operator(operator).want_with_spare(&windows(1), &windows(stocked), shape().streams());
+        cluster.operator(operator).want_with_spare(
+            &windows(1),
+            shape().streams(),
+            &windows(stocked),
+            shape().streams(),
+        );
     }
     world.sleep(AT_REST).await;
     let (_, positions) = cluster.evaluate_to_positions(0..operators).await;
@@ -173,7 +178,12 @@ fn nothing_is_made_to_spare_once_the_streams_run() {
         cluster.start(0..7);
         let evaluation = cluster.evaluate(0..7);
         for operator in 0..7 {
-            cluster.operator(operator).want_with_spare(&windows(1), &windows(10), shape().streams());
+            cluster.operator(operator).want_with_spare(
+                &windows(1),
+                shape().streams(),
+                &windows(10),
+                shape().streams(),
+            );
         }
         evaluation.await;
         world.sleep(AT_REST).await;
@@ -188,7 +198,12 @@ fn peers_with_more_memory_cannot_fill_ours() {
         cluster.start(1..7);
         cluster.start_with(0, Config { products_max, ..cluster.config(0) }, None);
         for operator in 1..7 {
-            cluster.operator(operator).want_with_spare(&windows(1), &windows(3), shape().streams());
+            cluster.operator(operator).want_with_spare(
+                &windows(1),
+                shape().streams(),
+                &windows(3),
+                shape().streams(),
+            );
         }
         world.sleep(AT_REST).await;
         assert!(cluster.operator(1).ready_ands() >= 3 * circuit_ands());

@@ -239,7 +239,7 @@ async fn fill_table(
             Some(SampleRequest { offset, answer }) = sample_requests.recv() => {
                 let post = &live.post;
                 let auctions = auctions_of(post, &worker.view(), live.window);
-                let streams = post.program.shape.streams().into();
+                let streams = busy_streams(post, &engine, auctions.len(), table.bids().iter().sum()).into();
                 let bytes_a_bid = |bids| engine.bytes_a_bid(bids);
                 answer.send(table.sample(auctions, streams, offset, post.program.batch_bytes, bytes_a_bid)).ok();
             }
@@ -269,7 +269,10 @@ async fn evaluate(
 
     let places = agreed.sheets.iter().map(|(place, _)| *place);
     let batch_bytes = post.program.batch_bytes;
-    let lots = table.deal(auctions, places, streams.len(), batch_bytes, |bids| engine.bytes_a_bid(bids))?;
+    let listed_auctions = auctions.len();
+    let busy = |bids| busy_streams(post, engine, listed_auctions, bids).into();
+    let lots =
+        table.deal(auctions, places, streams.len(), busy, batch_bytes, |bids| engine.bytes_a_bid(bids))?;
     check_memory(post, engine, &lots)?;
     let largest_bytes = lots.iter().flatten().map(|lot| lot.estimated_bytes).max().unwrap_or(0);
     let at_once = streams_at_once(room_for_batches(post, effort.memory_bytes), largest_bytes, batch_bytes);
@@ -310,6 +313,11 @@ async fn evaluate(
     let continuation =
         cursor.positions.has_room().then_some(Continuation { shard: next, serial: circuits.serial, cursor });
     Ok(Computed { agreed, results, cleared, bidders, bids, cost, continuation })
+}
+
+/// How many of the deployment's streams a window of this size takes. They are the first ones.
+pub fn busy_streams(post: &Post, engine: &Engine, auctions: usize, bids: usize) -> u8 {
+    engine.busy_streams(post.program.shape.streams(), post.program.stream_bids_min, auctions, bids)
 }
 
 /// A stream that has to wait for another's memory adds all of its exchanges to the wait. So room is set aside for the

@@ -6,7 +6,12 @@
 //!
 //! Nothing here can affect what is computed.
 
-use super::{clearing::Clearing, stock, table::SampleRequest, window::Live};
+use super::{
+    clearing::{Clearing, busy_streams},
+    stock,
+    table::SampleRequest,
+    window::Live,
+};
 use bulkhead_engine::Engine;
 use bulkhead_host::Host;
 use bulkhead_joint::Computation;
@@ -108,14 +113,13 @@ pub async fn fill(clearing: &Clearing, host: Host, computation: &Computation, ar
     let memory_bytes = clearing.effort.memory_bytes;
     let (post, worker) = (&live.post, &live.post.worker);
     let most_products = products_max(memory_bytes);
-    // With fewer auctions than streams, the later streams get none.
-    let busy_streams =
-        || u8::try_from(post.listing(&worker.view(), live.window.round).len()).unwrap_or(u8::MAX);
-    let want = |usage: &Usage, burst: &Usage| {
+    let streams_for =
+        |bids: usize| busy_streams(post, engine, post.listing(&worker.view(), live.window.round).len(), bids);
+    let want = |usage: &Usage, streams: u8, burst: &Usage, burst_streams: u8| {
         // Half the room is left for templates that this window's own bids turn out to call for.
         let burst = burst.with_products(burst.products().min(most_products / 2).min(BURST_PRODUCTS_MAX));
         let usage = usage.with_products(usage.products().min(most_products));
-        computation.want_with_spare(&usage, &burst, busy_streams());
+        computation.want_with_spare(&usage, streams, &burst, burst_streams);
     };
     let mut forecast = Forecast {
         live,
@@ -131,7 +135,10 @@ pub async fn fill(clearing: &Clearing, host: Host, computation: &Computation, ar
     let ahead = async {
         stock::until_settled(live, computation).await;
         worker.view.until(|view| post.listing(view, live.window.round).len() > 0).await;
-        let usual = post.demand.lock().entry(live.window.stage).or_default().usage.clone();
+        let demand = post.demand.lock().entry(live.window.stage).or_default().clone();
+        let last_bids = demand.loads.values().next_back().map_or(0, Load::all_bids);
+        let burst_bids = BURST_FACTOR * demand.usual_load().map_or(0, Load::all_bids);
+        let usual = demand.usage;
         let burst = estimate_burst(live, engine, &host).await;
         let mut wanted = usual.scaled(11, 10);
         let mut reserve = Reserve::default();
@@ -141,7 +148,8 @@ pub async fn fill(clearing: &Clearing, host: Host, computation: &Computation, ar
                 // Batches differ in which gates they take, so what any sample took stays wanted.
                 wanted.cover(&forecast.usage.scaled(5, 4));
             }
-            want(&wanted, &burst);
+            let expected_bids = last_bids.max(forecast.bids as usize);
+            want(&wanted, streams_for(expected_bids), &burst, streams_for(burst_bids));
             // The allocator has kept what the last round used.
             let opened_bits = forecast.usage.opened_bits().saturating_sub(usual.opened_bits());
             reserve.grow(&worker.host, opened_bits.min(memory_bytes / 16)).await;
@@ -164,7 +172,8 @@ pub async fn fill(clearing: &Clearing, host: Host, computation: &Computation, ar
     if forecast.bids == 0 {
         forecast.renew(engine).await;
     }
-    want(&forecast.for_all_bids(), &Usage::default());
+    let streams = streams_for(forecast.bids_so_far() as usize);
+    want(&forecast.for_all_bids(), streams, &Usage::default(), streams);
 }
 
 /// What either kind of burst would take. Longer lists take other templates, so this is no multiple of the usual need.

@@ -209,6 +209,7 @@ impl Table {
     }
 
     /// Deals the shard's auctions out to the streams in runs of about equal weight, and each run into batches.
+    /// `busy_streams` says how many of the streams so many bids are worth.
     /// `agreed` are the places of the sheets that count, and `bytes_a_bid` is the memory that the program needs
     /// for each bid of an auction with so many. A batch needs about `batch_bytes`, unless one auction needs more.
     pub fn deal(
@@ -216,6 +217,7 @@ impl Table {
         auctions: Vec<Auction>,
         agreed: impl Iterator<Item = u32>,
         streams: usize,
+        busy_streams: impl Fn(usize) -> usize,
         batch_bytes: u64,
         bytes_a_bid: impl Fn(u64) -> u64,
     ) -> Result<Vec<Vec<Lot>>, DiskError> {
@@ -238,6 +240,12 @@ impl Table {
         let batch_weight = batch_weight(batch_bytes);
         let weights: Vec<_> = lines.iter().map(|&lines| weight(lines, batch_weight, &bytes_a_bid)).collect();
 
+        // A batch that had to wait for another would add all of its exchanges to the wait.
+        let batches = weights.iter().sum::<usize>().div_ceil(batch_weight);
+        let busy_streams = busy_streams(lines.iter().sum()).max(batches).min(streams);
+        let mut sizes = plan(&weights, busy_streams, batch_weight);
+        sizes.resize(streams, Vec::new());
+
         let counts = counts.contains(&false).then(|| Arc::<[bool]>::from(counts));
         let mut auctions = auctions.into_iter();
         let mut tables = self.auctions.into_iter();
@@ -254,10 +262,7 @@ impl Table {
                 estimated_bytes: weights[first..next].iter().sum::<usize>() as u64 * BYTES_A_WEIGHT,
             }
         };
-        Ok(plan(&weights, streams, batch_weight)
-            .into_iter()
-            .map(|sizes| sizes.into_iter().map(&mut lot).collect())
-            .collect())
+        Ok(sizes.into_iter().map(|sizes| sizes.into_iter().map(&mut lot).collect()).collect())
     }
 }
 
@@ -385,7 +390,7 @@ mod tests {
             let counted = (0..).zip(&held).filter(|(_, sheet)| agreed.iter().any(|it| it.id() == sheet.id()));
             let auctions = (0..AUCTIONS).map(|number| Auction { number, ..Auction::default() }).collect();
             let lots = table
-                .deal(auctions, counted.map(|(place, _)| place), 2, 1 << 28, |_| 0)
+                .deal(auctions, counted.map(|(place, _)| place), 2, |_| 2, 1 << 28, |_| 0)
                 .unwrap()
                 .into_iter()
                 .flatten();

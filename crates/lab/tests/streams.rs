@@ -1,0 +1,87 @@
+//! With wide gates, a round takes only as many streams as its bids fill.
+//!
+//! Every staged run also checks each result against the central program, and that no mask covers two values.
+
+#![expect(clippy::unwrap_used, reason = "a test fails by panicking")]
+
+use bulkhead_compiler::Network;
+use bulkhead_joint::wire::Message as Joint;
+use bulkhead_lab::{
+    intercept::{Insider, Line, Meddler, Message},
+    simulate::{Scenario, Staged, stage},
+};
+use bulkhead_sharing::Shape;
+use bulkhead_workload::Arbitrary;
+use parking_lot::Mutex;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+const LANE: &str = include_str!("../../../examples/lane.bh");
+const APART: Network = Network { round_trip_micros: 60_000, megabits_per_second: 1_000 };
+const STREAMS: u8 = 3;
+const STREAM_BIDS_MIN: u32 = 10;
+
+/// For each round, the streams on which any operator has sent a vector.
+type StreamsByRound = BTreeMap<u64, BTreeSet<u8>>;
+
+struct Watch(Arc<Mutex<StreamsByRound>>);
+
+impl Meddler for Watch {
+    fn outgoing(&mut self, _: &mut Insider, _: &Line, message: Message) -> Vec<Message> {
+        if let Message::Joint(_, Joint::Vector { name, .. }) = &message {
+            self.0.lock().entry(name.shard.window.round).or_default().insert(name.stream);
+        }
+        vec![message]
+    }
+}
+
+/// Plays a round for each number, with at most so many bids. Gives how many streams each round took.
+fn play(network: Network, bids: &[usize]) -> (Vec<usize>, Staged) {
+    let plan = Arbitrary { rounds: bids.len() as u64, auctions: 12, members: 6, ..Arbitrary::default() };
+    let thinned = |interface: &_| {
+        let mut workload = plan.generate(interface);
+        // The bids that are kept are spread over the auctions.
+        workload.rows.sort_by_key(|row| (row.input, row.slot, row.party, row.auction));
+        let mut left = bids.to_vec();
+        workload.rows.retain(|row| {
+            let left = &mut left[row.round as usize];
+            let is_kept = *left > 0;
+            *left = left.saturating_sub(1);
+            is_kept
+        });
+        workload
+    };
+    let mut scenario = Scenario::calm().deploying_on(network, LANE, thinned).unwrap();
+    let program = &mut Arc::get_mut(&mut scenario.exchanges[0]).unwrap().program;
+    program.shape = Shape::new(STREAMS, 3).unwrap();
+    program.stream_bids_min = STREAM_BIDS_MIN;
+    let seen = Arc::<Mutex<StreamsByRound>>::default();
+    let shared = seen.clone();
+    scenario.meddlers.push(Box::new(move || Box::new(Watch(shared.clone()))));
+    let staged = stage(0, scenario, async |_| {}).unwrap();
+    let seen = seen.lock();
+    ((0..plan.rounds).map(|round| seen[&round].len()).collect(), staged)
+}
+
+#[test]
+fn a_small_round_takes_one_stream_and_finds_its_products_ready() {
+    let (streams, staged) = play(APART, &[19, 19]);
+    assert_eq!(streams, [1, 1]);
+    assert_eq!(staged.took("joint-pool-dry"), 0);
+}
+
+/// A stream that sits out a round must go on where it stopped before.
+#[test]
+fn rounds_of_changing_size_go_on_in_one_stock() {
+    let (streams, staged) = play(APART, &[60, 19, 29, 60]);
+    assert_eq!(streams, [3, 1, 2, 3]);
+    assert!(staged.took("stock-continued") >= 3 * 7);
+}
+
+#[test]
+fn narrow_gates_take_every_stream() {
+    let (streams, _) = play(Network::default(), &[29]);
+    assert_eq!(streams, [3]);
+}
