@@ -177,3 +177,4 @@ If you read only five, read 01, 40, 71, 100 and 125.
 | [202](202-the-cost-of-a-cold-build.md) | The cost of a cold build |
 | [203](203-reports-that-went-stale.md) | Reports that went stale |
 | [200](200-small-rounds-take-fewer-streams.md) | Small rounds take fewer streams |
+| [201](201-one-word-one-meaning.md) | One word, one meaning |
