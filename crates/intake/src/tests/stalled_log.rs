@@ -195,3 +195,24 @@ fn a_move_past_the_cutoff_voids_the_five_seals_and_no_sheet_that_is_saved_after_
     close_until_moved(&mut bench);
     assert_eq!(resume_log(&mut bench), [bench.id(&sheet)].into());
 }
+
+#[test]
+fn those_who_had_sealed_take_bids_again_when_the_administrators_put_off_the_close() {
+    let mut bench = Bench::new(0);
+    bench.log_takes_from = Vec::new();
+    close_until_moved(&mut bench);
+    let void_seals = bench.nodes[2].intake.sufficient_seals(&bench.ledger).unwrap();
+
+    let close = Time { unix_micros: 1 << 40 };
+    let schedule = Schedule { round: 0, close, period: Duration::from_secs(20) };
+    bench.log(&fixtures::motion(&bench.ledger, Change::Reschedule { deployment: 0, schedule }));
+    let sheet = bench.sheet(0, 1);
+    bench.submit(&sheet, 2..7);
+    assert!(bench.is_saved(&sheet));
+
+    for seal in void_seals {
+        bench.log(&Entry::Seal(seal));
+    }
+    close_until_moved(&mut bench);
+    assert_eq!(resume_log(&mut bench), [bench.id(&sheet)].into());
+}

@@ -227,6 +227,41 @@ fn a_move_voids_earlier_seals_for_good_in_its_window_and_the_next() {
     assert_eq!(ledger.allows(&early[1]), Err(Rejection::Superseded));
 }
 
+/// Round `round` is to close at `close`, and the period stays as it is.
+fn reschedule(ledger: &Ledger, round: u64, close: Time) -> Entry {
+    let schedule = Schedule { round, close, ..ledger.deployments()[0].schedule };
+    motion(ledger, Change::Reschedule { deployment: 0, schedule })
+}
+
+/// Otherwise the window would be agreed at once, while the calendar says that it has an hour left.
+#[test]
+fn a_new_schedule_voids_the_seals_that_are_not_in_the_log() {
+    let mut ledger = ledger_by_the_clock();
+    let shards = [FIRST.shard(0), FIRST.next(1).shard(0)];
+    let early = shards.map(|shard| Entry::Seal(crate::fixtures::held_seal(&ledger, shard, OperatorId(6))));
+    ledger.apply(&reschedule(&ledger, 0, CLOSE + 3_600 * SECOND)).unwrap();
+    assert_eq!(ledger.allows(&early[0]), Err(Rejection::Superseded));
+    seal(&mut ledger, shards[0], 0..5);
+    assert_eq!(ledger.allows(&early[1]), Err(Rejection::Superseded));
+}
+
+#[test]
+fn a_new_schedule_cannot_put_off_the_close_of_a_shard_that_has_a_seal_in_the_log() {
+    let mut ledger = ledger_by_the_clock();
+    let shards = [FIRST.shard(0), FIRST.next(1).shard(0)];
+    let made = shards.map(|shard| Entry::Seal(crate::fixtures::held_seal(&ledger, shard, OperatorId(6))));
+    seal(&mut ledger, shards[0], 0..1);
+    let an_hour_later = reschedule(&ledger, 0, CLOSE + 3_600 * SECOND);
+    assert!(ledger.allows(&an_hour_later).is_err());
+
+    // One that leaves that close alone voids the seals of the next window only.
+    ledger.apply(&reschedule(&ledger, 1, CLOSE + 20 * SECOND)).unwrap();
+    assert_eq!(ledger.apply(&made[0]), Ok(()));
+    assert_eq!(ledger.allows(&made[1]), Err(Rejection::Superseded));
+    seal(&mut ledger, shards[0], 1..4);
+    assert_eq!(ledger.apply(&an_hour_later), Ok(()));
+}
+
 #[test]
 fn later_windows_close_their_least_time_apart_until_the_schedule_has_caught_up() {
     let mut ledger = ledger_by_the_clock();
