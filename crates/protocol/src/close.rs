@@ -10,7 +10,8 @@
 //! The log orders moves and seals, so a close that it shows is true:
 //!
 //! - it takes no move once the shard has a seal, nor a seal before the previous window's shard has one;
-//! - a seal names how many moves its signer had seen, and the log refuses one that a move has overtaken.
+//! - a seal names how many moves its signer had seen, and the log refuses one that a move has overtaken;
+//! - a new schedule counts as a move of every shard that has no seal, and cannot put off the close of one that has.
 
 use crate::{motion::Schedule, timing};
 use bulkhead_primitives::{Committee, Shard, Signed, Statement, Time, Window};
@@ -119,6 +120,11 @@ impl Moves {
         for moved in self.0.values_mut().flat_map(|moves| moves.recent.values_mut()) {
             moved.close = Time::default();
         }
+    }
+
+    /// Counts a move that puts off no close, and so voids the seals of this shard and of later ones with its index.
+    pub(crate) fn void_seals(&mut self, shard: Shard) {
+        self.add(shard, Time::default());
     }
 
     /// Drops the moves of agreed windows with which the schedule has caught up.

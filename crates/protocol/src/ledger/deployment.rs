@@ -261,10 +261,29 @@ impl Deployment {
         self.retired = true;
     }
 
-    /// The administrators' word overrides any move.
+    /// A shard with a seal in the log takes no more bids, so the calendar must not give it more time.
+    pub(super) fn allows_schedule(&self, schedule: &Schedule) -> Result<(), Rejection> {
+        for (shard, _) in self.seals.range(self.first_open.shard(0)..) {
+            let new_close = schedule.close_of(shard.window, self.program.form.stages);
+            require(
+                new_close <= self.close_of(*shard),
+                "that would put off the close of a window that is being sealed; try again when it is agreed",
+            )?;
+        }
+        Ok(())
+    }
+
+    /// The administrators' word overrides any move. Like a move, it voids the seals that are not yet in the log.
     pub(super) fn reschedule(&mut self, schedule: Schedule) {
         self.schedule = schedule;
         self.moves.cancel();
+        for index in 0..self.program.shards {
+            let mut first_unsealed = self.first_open;
+            while !self.seals(first_unsealed.shard(index)).is_empty() {
+                first_unsealed = self.after(first_unsealed);
+            }
+            self.moves.void_seals(first_unsealed.shard(index));
+        }
     }
 
     pub(super) fn allows_move(&self, wanted: &MoveClose, committee: Committee) -> Result<(), Rejection> {

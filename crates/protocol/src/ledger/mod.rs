@@ -285,9 +285,8 @@ impl Ledger {
             Change::MoveCircuits { deployment, circuits } => {
                 self.known(*deployment)?.allows_circuits(circuits)
             }
-            Change::Reschedule { deployment, .. } | Change::Retire { deployment } => {
-                self.known(*deployment).map(drop)
-            }
+            Change::Reschedule { deployment, schedule } => self.known(*deployment)?.allows_schedule(schedule),
+            Change::Retire { deployment } => self.known(*deployment).map(drop),
         }
     }
 
