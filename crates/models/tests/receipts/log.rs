@@ -1,19 +1,29 @@
 //! The log, as a small value that stands for a real [`Ledger`].
 
 use crate::{COMMITTEE, OPERATORS, SHARD, memo::Memo};
-use bulkhead_primitives::OperatorId;
+use bulkhead_primitives::{OperatorId, Time};
 use bulkhead_protocol::{
+    close::{MoveClose, OutageReport},
     fixtures,
     incarnation::Life,
     ledger::{Entry, Ledger, Stand},
+    motion::{Change, Schedule},
     seal::{Extent, Hold, Seal},
 };
-use std::sync::{Arc, LazyLock};
+use std::{
+    sync::{Arc, LazyLock},
+    time::Duration,
+};
+
+/// No clock in the model ever gets near this close.
+const SCHEDULE: Schedule =
+    Schedule { round: 0, close: Time { unix_micros: 1 << 40 }, period: Duration::from_secs(600) };
 
 /// What the log has ordered, or as much of that as one operator has seen.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash)]
 pub struct Log {
     pub lives: [Life; OPERATORS],
+    pub has_close_moved: bool,
     /// The life in which each operator sealed a book without the sheet.
     pub empty_seals: [Option<Life>; OPERATORS],
 }
@@ -23,13 +33,18 @@ impl Log {
         static LEDGERS: LazyLock<Memo<Log, Arc<Ledger>>> = LazyLock::new(Memo::default);
         LEDGERS.get(self, || {
             let mut ledger = fixtures::ledger_of(COMMITTEE, 1);
+            let by_the_clock = Change::Reschedule { deployment: 0, schedule: SCHEDULE };
+            ledger.apply(&fixtures::motion(&ledger, by_the_clock)).unwrap();
+            if self.has_close_moved {
+                ledger.apply(&move_close(&ledger)).unwrap();
+            }
             for operator in COMMITTEE.operators() {
                 for life in 0..=self.lives[operator.index()] {
                     if life > 0 {
                         ledger.apply(&fixtures::restart(&ledger, SHARD, operator)).unwrap();
                     }
                     if self.empty_seals[operator.index()] == Some(life) {
-                        ledger.apply(&empty_seal(&ledger, operator, life)).unwrap();
+                        ledger.apply(&empty_seal(&ledger, operator, life, count_moves(&ledger))).unwrap();
                     }
                 }
             }
@@ -37,12 +52,27 @@ impl Log {
         })
     }
 
-    /// `None` if the real ledger refuses the seal.
-    pub fn with_empty_seal(mut self, signer: OperatorId, life: Life) -> Option<Self> {
-        static VERDICTS: LazyLock<Memo<(Log, OperatorId, Life), bool>> = LazyLock::new(Memo::default);
-        let is_taken = VERDICTS.get((self, signer, life), || {
+    /// The count of moves that a seal must name.
+    pub fn moves(self) -> u64 {
+        count_moves(&self.ledger())
+    }
+
+    /// `None` if the real ledger refuses the move.
+    pub fn with_moved_close(self) -> Option<Self> {
+        static VERDICTS: LazyLock<Memo<Log, bool>> = LazyLock::new(Memo::default);
+        let is_taken = VERDICTS.get(self, || {
             let ledger = self.ledger();
-            ledger.allows(&empty_seal(&ledger, signer, life)).is_ok()
+            ledger.allows(&move_close(&ledger)).is_ok()
+        });
+        is_taken.then_some(Self { has_close_moved: true, ..self })
+    }
+
+    /// `None` if the real ledger refuses the seal.
+    pub fn with_empty_seal(mut self, signer: OperatorId, life: Life, moves: u64) -> Option<Self> {
+        static VERDICTS: LazyLock<Memo<(Log, OperatorId, Life, u64), bool>> = LazyLock::new(Memo::default);
+        let is_taken = VERDICTS.get((self, signer, life, moves), || {
+            let ledger = self.ledger();
+            ledger.allows(&empty_seal(&ledger, signer, life, moves)).is_ok()
         });
         if !is_taken {
             return None;
@@ -57,9 +87,23 @@ impl Log {
     }
 }
 
+fn count_moves(ledger: &Ledger) -> u64 {
+    ledger.deployment(0).unwrap().moves().count(SHARD)
+}
+
+/// With all the reports that it needs.
+fn move_close(ledger: &Ledger) -> Entry {
+    let close = SCHEDULE.close;
+    let report =
+        OutageReport { shard: SHARD, close, moves: count_moves(ledger), proposed: close + SCHEDULE.period };
+    let signers = COMMITTEE.operators().take(COMMITTEE.witnesses());
+    let reports = signers.map(|signer| fixtures::sign(ledger, signer, report)).collect();
+    Entry::MoveClose(MoveClose { shard: SHARD, reports })
+}
+
 /// With all the holds that it needs.
-fn empty_seal(ledger: &Ledger, signer: OperatorId, life: Life) -> Entry {
-    let seal = Seal { shard: SHARD, life, moves: 0, book: Extent::of(&[]) };
+fn empty_seal(ledger: &Ledger, signer: OperatorId, life: Life, moves: u64) -> Entry {
+    let seal = Seal { shard: SHARD, life, moves, book: Extent::of(&[]) };
     let mut held = fixtures::held_seal(ledger, SHARD, signer);
     held.seal = fixtures::sign(ledger, signer, seal);
     for hold in &mut held.holds {

@@ -1,7 +1,8 @@
 //! Receipts, seals, recovery and moves: is a saved sheet always in the agreed set, and always on an honest disk?
 //!
 //! There is one sheet, three honest operators and a cheater. The search tries every order of the [`Action`]s, with up to
-//! [`RESTARTS_MAX`] restarts, lost disks and moves in all. At most one honest operator at a time has lost its disk and
+//! [`RESTARTS_MAX`] restarts, lost disks, moves of the shard and moves of its close in all. The close moves once at most. At
+//! most one honest operator at a time has lost its disk and
 //! not yet recovered. Each process sees the log as late as it likes, and one whose shard has moved may go on giving
 //! receipts. What a process does is decided by the real `Intake`, what the log takes by the real `Ledger`, and what
 //! counts as saved by the real `Tally`.
@@ -11,7 +12,7 @@
 //! Left out:
 //! - Holds. Every seal gets those that it needs, which only gives the search more to try.
 //! - Seals that have the sheet. Once one is in the log, the sheet counts.
-//! - Time. A window closes whenever the search likes, so a close that the log moves is not told from a late one.
+//! - Time. A window closes, and its close moves, whenever the search likes.
 //! - Crashes between a write and its sync, quotas, and the worker's judgement of its disk, which is a [`Belief`] here.
 #![allow(clippy::unwrap_used)]
 
@@ -46,6 +47,8 @@ enum Bug {
     ReceiptAfterTheSeal,
     /// A shard that has moved takes its empty disk for the one that it had.
     MoveKeepsItsDisk,
+    /// The log takes a seal from before the close moved.
+    VoidSealCounts,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
@@ -74,6 +77,9 @@ enum Action {
     CatchUpWithLog(usize),
     /// It closes, and its seal goes into the log. Closing any earlier would only keep it from giving receipts.
     Seal(usize),
+    /// It closes, and its seal stays on its way, so that a move of the close can overtake it.
+    SealIsDelayed(usize),
+    CloseMoves,
     OldProcessSeals(usize),
     CheaterSeals,
     Report {
@@ -135,20 +141,32 @@ impl State {
         }
     }
 
-    fn log_seal(&mut self, process: &Process) -> Option<()> {
-        if !process.summary.has_sealed_empty {
-            return None;
-        }
-        self.log = self.log.with_empty_seal(process.summary.me, process.summary.life)?;
-        Some(())
+    fn has_faults_left(&self) -> bool {
+        self.log.lives.iter().sum::<u32>() + u32::from(self.log.has_close_moved) < RESTARTS_MAX
+    }
+
+    fn may_close_move(&self) -> bool {
+        self.has_faults_left() && !self.log.has_close_moved && self.log.with_moved_close().is_some()
     }
 }
 
 impl Intakes {
+    /// Offers the log each empty seal that the process has made.
+    fn log_seal(&self, state: &mut State, process: &Process) -> Option<()> {
+        let summary = &process.summary;
+        let mut counts = summary.empty_seals?;
+        if self.bug == Some(Bug::VoidSealCounts) {
+            counts[0] = state.log.moves();
+        }
+        state.log =
+            counts.iter().find_map(|moves| state.log.with_empty_seal(summary.me, summary.life, *moves))?;
+        Some(())
+    }
+
     fn take_receipt(&self, state: &mut State, step: &Step) {
         let summary = &step.process.summary;
         let mut receipt = step.receipt;
-        if self.bug == Some(Bug::ReceiptAfterTheSeal) && summary.has_sealed_empty {
+        if self.bug == Some(Bug::ReceiptAfterTheSeal) && summary.empty_seals.is_some() && summary.is_closed {
             receipt =
                 Some(Receipt { signer: summary.me, life: Some(summary.life), seen: summary.view.lives });
         }
@@ -170,6 +188,9 @@ impl Intakes {
         actions.push(Action::SendSheet(index));
         if state.log.empty_seals[index].is_none() {
             actions.push(Action::Seal(index));
+        }
+        if state.may_close_move() {
+            actions.push(Action::SealIsDelayed(index));
         }
         if process.summary.view != state.log {
             actions.push(Action::CatchUpWithLog(index));
@@ -194,7 +215,7 @@ impl Intakes {
 
         // The honest operators are alike, so the first to restart may as well be the first of them, and so on.
         let is_next_in_order = index == 0 || state.log.lives[index - 1] > 0;
-        if state.log.lives.iter().sum::<u32>() < RESTARTS_MAX && is_next_in_order {
+        if state.has_faults_left() && is_next_in_order {
             actions.push(Action::RestartOnSameDisk(index));
             if peers.clone().all(|peer| state.operators[peer].loss.is_none()) {
                 actions.extend([Action::RestartOnOldDisk(index), Action::Move(index)]);
@@ -222,6 +243,9 @@ impl Model for Intakes {
         if state.log.empty_seals.iter().any(Option::is_some) {
             actions.push(Action::CheaterSeals);
         }
+        if state.may_close_move() {
+            actions.push(Action::CloseMoves);
+        }
         for index in 0..HONEST {
             self.actions_of(state, index, actions);
         }
@@ -245,15 +269,19 @@ impl Model for Intakes {
             }
             Action::Seal(index) => {
                 let step = state.give(index, Input::Close);
-                state.log_seal(&step.process)?;
+                self.log_seal(&mut state, &step.process)?;
             }
+            Action::SealIsDelayed(index) => {
+                state.give(index, Input::Close);
+            }
+            Action::CloseMoves => state.log = state.log.with_moved_close()?,
             Action::OldProcessSeals(index) => {
                 let old = state.operators[index].left_behind.as_mut()?;
                 let step = old.step(Input::Close);
                 *old = step.process.clone();
-                state.log_seal(&step.process)?;
+                self.log_seal(&mut state, &step.process)?;
             }
-            Action::CheaterSeals => state.log = state.log.with_empty_seal(CHEATER, 0)?,
+            Action::CheaterSeals => state.log = state.log.with_empty_seal(CHEATER, 0, state.log.moves())?,
             Action::Report { from, to } => {
                 let question = Input::AskedForReport(id(to), before.log.lives[to]);
                 let testimony = state.give(from, question).testimony?;
@@ -299,6 +327,10 @@ impl Model for Intakes {
             let summary = &operator.process.summary;
             summary.recovery.is_some_and(|recovery| recovery.has_inherited) && summary.has_sheet_in_book
         }
+        fn has_reopened_for_sheet(operator: &Operator) -> bool {
+            let summary = &operator.process.summary;
+            summary.empty_seals.is_some() && !summary.is_closed && summary.has_sheet_in_book
+        }
         vec![
             Property::always(COUNTS, |_, state: &State| !(state.is_saved && state.log.is_agreed())),
             Property::always(IS_KEPT, |_, state: &State| {
@@ -310,6 +342,9 @@ impl Model for Intakes {
             Property::sometimes("a window is agreed after all the restarts", |_, state: &State| {
                 let has_sealed_last = state.log.empty_seals[0] == Some(RESTARTS_MAX);
                 has_sealed_last && state.log.is_agreed()
+            }),
+            Property::sometimes("one that had sealed takes a sheet that is saved", |_, state: &State| {
+                state.is_saved && state.operators.iter().any(has_reopened_for_sheet)
             }),
             Property::sometimes("an empty disk gets a saved sheet", |_, state: &State| {
                 state.is_saved && state.operators.iter().any(has_rebuilt_sheet)
@@ -361,4 +396,10 @@ fn a_receipt_after_the_seal_is_for_a_sheet_that_does_not_count() {
 fn a_move_that_is_taken_to_keep_its_disk_loses_a_sheet() {
     let actions = way_to_lose_a_sheet(Bug::MoveKeepsItsDisk);
     assert!(actions.iter().any(|action| matches!(action, Action::Move(_))));
+}
+
+#[test]
+fn a_seal_from_before_the_close_moved_lacks_a_sheet_that_was_saved_since() {
+    let actions = way_to_lose_a_sheet(Bug::VoidSealCounts);
+    assert!(actions.contains(&Action::CloseMoves));
 }

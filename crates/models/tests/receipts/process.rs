@@ -5,7 +5,7 @@
 //! and reads off the next summary and what was sent. Processes with equal summaries are taken to be equal, and each step
 //! that is reached by a second history is run on that too, to check it.
 
-use crate::{CHEATER, OPERATORS, SHARD, bidder::Receipt, log::Log, memo::Memo};
+use crate::{CHEATER, COMMITTEE, OPERATORS, SHARD, bidder::Receipt, log::Log, memo::Memo};
 use bulkhead_intake::{Effect, Intake, Message, Report, Seat, Start};
 use bulkhead_primitives::OperatorId;
 use bulkhead_protocol::{
@@ -13,6 +13,7 @@ use bulkhead_protocol::{
     fixtures,
     incarnation::Life,
     ledger::Ledger,
+    seal::{Extent, Seal},
     sheet::{InspectedSheet, Sheet},
 };
 use bytes::Bytes;
@@ -52,6 +53,7 @@ pub struct Testimony {
 pub enum Input {
     /// The bidder sends its sheet.
     Sheet,
+    /// Enough peers say that they have sealed. Unlike the administrator's word, a move of the close overrides that.
     Close,
     Sees(Log),
     AskedForReport(OperatorId, Life),
@@ -70,8 +72,8 @@ pub struct Summary {
     pub has_sheet_in_book: bool,
     pub has_sheet_on_disk: bool,
     pub is_closed: bool,
-    /// Whether it has sealed a book without the sheet.
-    pub has_sealed_empty: bool,
+    /// The counts of moves under which it has first and last sealed a book without the sheet.
+    pub empty_seals: Option<[u64; 2]>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -162,7 +164,7 @@ struct Driver {
     ledger: Arc<Ledger>,
     journal: Vec<Bytes>,
     recovery: Recovery,
-    has_sealed_empty: bool,
+    empty_seals: Option<[u64; 2]>,
     receipt: Option<Receipt>,
     testimony: Option<Testimony>,
 }
@@ -187,7 +189,7 @@ impl Driver {
             ledger,
             journal: history.first_journal.clone(),
             recovery: Recovery { belief: history.belief, has_inherited: false, heard: [None; OPERATORS] },
-            has_sealed_empty: false,
+            empty_seals: None,
             receipt: None,
             testimony: None,
         };
@@ -203,7 +205,13 @@ impl Driver {
                 let checked = InspectedSheet::verify_all(unchecked, &mut rand::rng());
                 self.intake.accept(checked.into_iter().flatten(), &self.ledger);
             }
-            Input::Close => self.intake.close(&self.ledger),
+            Input::Close => {
+                for peer in COMMITTEE.peers(self.me) {
+                    let life = self.view.lives[peer.index()];
+                    let seal = Seal { shard: SHARD, life, moves: self.view.moves(), book: Extent::of(&[]) };
+                    self.receive(peer, Message::Sealed(fixtures::sign(&self.ledger, peer, seal)));
+                }
+            }
             Input::Sees(view) => {
                 self.view = *view;
                 self.ledger = view.ledger();
@@ -266,8 +274,10 @@ impl Driver {
             Effect::ToBidder(_, Reply::Receipt(receipt)) => {
                 self.receipt = Some(Receipt::of(&receipt.promise))
             }
-            Effect::ToPeer(_, Message::Sealed(seal)) => {
-                self.has_sealed_empty |= seal.statement.book.sheets == 0
+            Effect::ToPeer(_, Message::Sealed(seal)) if seal.statement.book.sheets == 0 => {
+                let moves = seal.statement.moves;
+                let first = self.empty_seals.map_or(moves, |[first, _]| first);
+                self.empty_seals = Some([first, moves]);
             }
             Effect::ToPeer(_, Message::Report(report)) => {
                 let has_sheet = report.my_sheets > 0;
@@ -299,7 +309,7 @@ impl Driver {
             has_sheet_in_book: self.testimony.unwrap().has_sheet,
             has_sheet_on_disk: !self.intake.sheets().is_empty(),
             is_closed: self.intake.is_closed(),
-            has_sealed_empty: self.has_sealed_empty,
+            empty_seals: self.empty_seals,
         };
         Step { process: Process { summary, history: Arc::new(history) }, receipt: self.receipt, testimony }
     }
