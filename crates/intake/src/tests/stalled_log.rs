@@ -177,7 +177,8 @@ fn a_move_past_the_cutoff_voids_the_five_seals_and_no_sheet_that_is_saved_after_
     close_until_moved(&mut bench);
     let void_seals = bench.nodes[2].intake.sufficient_seals(&bench.ledger).unwrap();
 
-    let report = OutageReport { shard: SHARD, close, moves: 0, proposed: close + schedule.period };
+    let moves = bench.ledger.deployments()[0].moves().count(SHARD);
+    let report = OutageReport { shard: SHARD, close, moves, proposed: close + schedule.period };
     let reports = (0..3).map(|signer| fixtures::sign(&bench.ledger, OperatorId(signer), report)).collect();
     bench.log(&Entry::MoveClose(MoveClose { shard: SHARD, reports }));
     // Its journal still says that it has closed.
