@@ -178,3 +178,4 @@ If you read only five, read 01, 40, 71, 100 and 125.
 | [203](203-reports-that-went-stale.md) | Reports that went stale |
 | [200](200-small-rounds-take-fewer-streams.md) | Small rounds take fewer streams |
 | [201](201-one-word-one-meaning.md) | One word, one meaning |
+| [197](197-a-new-schedule-and-the-seals.md) | A new schedule and the seals |
