@@ -30,6 +30,9 @@ pub struct Arguments {
     /// Runs each seed twice, and fails unless both runs are the same in every step and byte.
     #[arg(long)]
     twice: bool,
+    /// Prints a hash of every step and byte of each seed, with which two builds can be compared.
+    #[arg(long)]
+    fingerprints: bool,
     /// How many seeds run at once. The default is one for each core.
     #[arg(long)]
     jobs: Option<NonZeroUsize>,
@@ -79,6 +82,9 @@ impl Arguments {
         let once = || panic::catch_unwind(|| simulate(seed, size)).map_err(|_| anyhow!(LAST_PANIC.take()))?;
         let passed = once()?;
         ensure!(!self.twice || once()? == passed, "a second run went another way");
+        if self.fingerprints {
+            println!("fingerprint of seed {seed}: {:016x}", passed.fingerprint);
+        }
         Ok(passed)
     }
 }

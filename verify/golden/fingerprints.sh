@@ -1,0 +1,29 @@
+#!/bin/bash
+# Shows that a change to the code has changed nothing that the nodes do.
+#
+#   fingerprints.sh         compares 200 simulated runs with fingerprints.txt
+#   fingerprints.sh --pin   writes that file anew, after a change that is meant to alter behaviour
+#
+# A run's fingerprint covers every step of every task, and every byte that is sent. The circuits' hash is in those bytes,
+# and any edit changes it. So this builds a copy of the tree in which that hash is a constant. The product has no such switch.
+set -euo pipefail
+cd "$(dirname "$0")/../.."
+pinned=verify/golden/fingerprints.txt
+seeds=7100000..7100200
+copy=target/fingerprints
+
+rm -rf $copy/tree
+mkdir -p $copy/tree
+git ls-files -z --cached --others --exclude-standard | tar --null --ignore-failed-read -cf - -T - | tar -xf - -C $copy/tree
+source=$copy/tree/crates/deployment/src/lib.rs
+sed -i -z -E 's/(pub const CIRCUITS_HASH: Digest =)[^;]*;/\1 Digest([7; 32]);/' $source
+grep -qF 'Digest([7; 32])' $source
+
+cargo build --quiet --release --locked --manifest-path $copy/tree/Cargo.toml --target-dir $copy --workspace --bin bulkhead-lab
+$copy/release/bulkhead-lab simulate --seeds $seeds --fingerprints | grep '^fingerprint' | sort >$copy/fingerprints.txt
+if [ "${1:-}" = --pin ]; then
+    cp $copy/fingerprints.txt $pinned
+else
+    diff $pinned $copy/fingerprints.txt
+    echo "all $(wc -l <$pinned) fingerprints are as they were pinned"
+fi
